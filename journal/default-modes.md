@@ -27,7 +27,7 @@ These are 72 pairs of a job and a last step, from 8 jobs on five graphs of about
 | Results over a point behind | 17 | 1 | 2 | 5 | 10 | 14 |
 | Mean gap | -0.32 | +0.37 | +0.32 | +0.19 | +0.03 | -0.12 |
 
-The first guess was 8, the guard's longest span.
+Seven more jobs finished after that choice. All 135 pairs had 23 misses without an average, and 4, 5, 9, 14 and 18 with these spans. The first guess was 8, the guard's longest span.
 
 ## Where `auto` is resolved
 
