@@ -236,12 +236,10 @@ std::span<const JobConfigField> get_job_config_fields() {
            "any size",
            0, kMaxSteps}),
       {"rebalance", &Config::rebalance, "Move work away from slow or lost workers"},
-      // Several blocks per worker keep the digest when the workers change. They are not the default, because
-      // their larger halo costs time and memory. Select them to compare runs (journal/blocks.md).
       make_zero_automatic(
           {"blocks", &Config::blocks,
            "Parts of the graph, with the same result on any number of workers up to this; auto "
-           "or 0 is one per worker",
+           "or 0 is up to 8 per worker in a large job, and otherwise one",
            0, 1000}),
       {"precision",
        &Config::precision,

@@ -174,6 +174,9 @@ Json compute_plan(const PlanOptions& options) {
   const DatasetInfo& info = graph.info;
   JobConfig config = add_default_layers(make_model_spec(resolve_job_config(requested_config, 1), info));
   config = resolve_automatic_modes(make_model_spec(config, info));
+  if (graph.blocks.size() > graph.partitions.size()) {
+    config.blocks = std::ssize(graph.blocks);
+  }
   const PlannedJob job = make_planned_job(config, graph, options.skips_timing);
   const std::vector<ResourceEstimate> estimates = estimate_partitions(job.spec, graph);
   const std::vector<ResourceEstimate> recomputing_estimates =

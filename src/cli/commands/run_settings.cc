@@ -79,9 +79,10 @@ bool has_settings_of_run(const nlohmann::json& summary, const nlohmann::json& se
   const nlohmann::json& config = summary.at("config");
   for (const auto& [name, value] : config.items()) {
     const nlohmann::json setting = settings.value(get_flag_name(name), value);
-    const bool is_automatic = setting == "auto" ||
-                              (setting == 0 && (name == "threads" || name == "wire_bits")) ||
-                              (name == "precision" && is_automatic_precision(setting.get<std::string>()));
+    const bool is_automatic =
+        setting == "auto" ||
+        (setting == 0 && (name == "threads" || name == "blocks" || name == "wire_bits")) ||
+        (name == "precision" && is_automatic_precision(setting.get<std::string>()));
     if (setting != value && !is_automatic) {
       return false;
     }

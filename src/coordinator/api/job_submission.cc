@@ -20,11 +20,13 @@
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_replay.h"
+#include "coordinator/leader/memory_accounting.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replay_segments.h"
 #include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/scheduling_state.h"
 #include "coordinator/leader/state_persistence.h"
+#include "coordinator/leader/worker_pool.h"
 #include "coordinator/policy/replica_policy.h"
 #include "dataset/byte_source.h"
 #include "dataset/input_description.h"
@@ -32,6 +34,7 @@
 #include "model/automatic_modes.h"
 #include "model/metrics.h"
 #include "program/program.h"
+#include "training/automatic_blocks.h"
 #include "training/initial_architecture.h"
 #include "training/job_map.h"
 #include "training/trainer.h"
@@ -63,6 +66,7 @@ struct Submission {
   // From the state.
   JobConfig predicted_config;
   proto::JobRecord upload;
+  std::optional<ClusterCapacity> capacity;
 
   // From the dataset.
   std::string dataset_checksum;
@@ -191,6 +195,26 @@ void apply_uploaded_architecture(const DatasetInfo& dataset, Submission& submiss
       resolve_job_config(config, static_cast<int>(submission.predicted_config.threads));
 }
 
+// Returns whether the job gets several blocks per worker, and then sets its layout. It keeps one each unless
+// the cluster has the memory for several without recomputing activations.
+bool plan_automatic_blocks(const Dataset& dataset, Submission& submission, LayoutCache& layouts) {
+  JobConfig& config = submission.predicted_config;
+  config.blocks =
+      choose_automatic_blocks(dataset.get_info(), config, submission.worker_count,
+                              [&](uint32_t count) { return layouts.get_halo_row_count(config, count); });
+  if (config.blocks == 0) {
+    return false;
+  }
+  submission.layout = layouts.plan_layout(config, layouts.get_default_map(config, submission.worker_count));
+  const ClusterCapacity& capacity = submission.capacity.value();
+  if (capacity.count_fitting_workers(get_memory_demand(submission.layout, /*recomputes_activations=*/false)) <
+      std::min<size_t>(submission.worker_count, capacity.get_worker_count())) {
+    config.blocks = 0;
+  }
+  submission.config.blocks = config.blocks;
+  return config.blocks > 0;
+}
+
 void plan_submission(const Dataset& dataset, Submission& submission, LayoutCache& layouts) {
   const DatasetInfo& info = dataset.get_info();
   if (submission.upload_id.empty()) {
@@ -230,6 +254,9 @@ void plan_submission(const Dataset& dataset, Submission& submission, LayoutCache
   // A continuation or a replay may be of a job that has outgrown its blocks, and an inference inherits them.
   if (!is_checkpoint_upload(submission) && submission.partition_maps.empty() && submission.config.steps > 0) {
     require_block_per_worker(submission.config, submission.worker_count);
+    if (submission.config.blocks == 0 && plan_automatic_blocks(dataset, submission, layouts)) {
+      return;
+    }
   }
   const PartitionMap& default_map =
       layouts.get_default_map(submission.predicted_config, submission.worker_count);
@@ -273,6 +300,7 @@ void complete_from_state(ClusterState& state, const ApiCall& call, Submission& s
         parse_job_config(json::parse(submission.upload.upload_manifest().config_json()));
     submission.config = merge_checkpoint_config(submission.config, saved_config);
   }
+  submission.capacity.emplace(state);
   submission.predicted_config = predict_resolved_config(state, submission.config, submission.worker_count);
 }
 

@@ -184,6 +184,36 @@ def test_host_admits_a_job_whose_partitions_fit_together(start_cluster, request,
     assert sum(list_peak_bytes(cluster)) <= total_bytes
 
 
+@pytest.mark.private_namespaces
+def test_large_job_gets_the_planned_blocks_only_if_they_fit(start_cluster, request, tmp_path):
+    run_halograph(
+        "generate", "road-sensor", "--nodes", 1_000_000, "--features", 8, "--output", tmp_path / "graph"
+    )
+    dataset = tmp_path / "dataset"
+    run_halograph("prepare", tmp_path / "graph", "--output", dataset)
+    flags = ("--workers", 2, "--threads", 1, "--steps", 1, "--recompute-activations", "off")
+
+    def plan_job(*settings):
+        plan = json.loads(run_halograph("plan", dataset, *flags, *settings, "--skip-timing", "--json").stdout)
+        return plan["block_count"], sum(
+            partition["reserved_memory_bytes"] for partition in plan["partitions"]
+        )
+
+    def count_blocks(name, *settings):
+        job_id = cluster.run_command("submit", dataset, *flags, *settings).stdout.strip()
+        return cluster.finish_job(job_id, tmp_path / name).read_summary()["block_count"]
+
+    wide_count, wide_bytes = plan_job("--hidden", 48)
+    _, min_wide_bytes = plan_job("--hidden", 48, "--blocks", 2)
+    narrow_count, _ = plan_job("--hidden", 8)
+    assert min(wide_count, narrow_count) > 2
+    announce_memory_limit(request, (wide_bytes + min_wide_bytes) / 2)
+    cluster = start_cluster(machines=2, coordinators=1)
+
+    assert count_blocks("narrow", "--hidden", 8) == narrow_count
+    assert count_blocks("wide", "--hidden", 48) == 2
+
+
 def test_owner_of_rows_that_all_partitions_read_stays_within_the_reservation(tmp_path):
     arrays = make_arrays_with_a_core(96_000)
     flags = "--workers 16 --hidden 128 --steps 12 --synchronous-steps 4 --guard off"
