@@ -108,7 +108,8 @@ PartitionOutcome run_trainer(const JobPlan& plan, const DatasetInfo& dataset, st
 PartitionOutcome run_without_exchange(const JobPlan& plan, const DatasetInfo& dataset,
                                       std::vector<ShardData> shards, Transport& transport, ThreadPool& pool) {
   const TrainerOptions& options = plan.options;
-  const ModelSpec spec = make_model_spec(options.config, dataset);
+  ModelSpec spec = make_model_spec(options.config, dataset);
+  spec.config.exchange = "background";
   BlockRouter router(transport);
   Partition partition = build_partition(spec.config, dataset, options.partition_map, std::move(shards.at(0)),
                                         router.get_collective(), pool);

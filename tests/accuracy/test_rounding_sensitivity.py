@@ -4,6 +4,7 @@ import json
 import statistics
 
 import numpy as np
+import pytest
 from e2e_support import run_halograph
 
 NODE_COUNT = 6000
@@ -41,14 +42,15 @@ def train_job(dataset, output_directory, *flags):
     return json.loads((output_directory / "summary.json").read_text())
 
 
-def test_deep_model_on_uncentered_features_is_within_the_limit_with_corrected_rows_after_its_first_steps(
-    tmp_path,
-):
+@pytest.mark.parametrize(
+    "formats", [("--precision", "mixed"), ("--exchange", "background", "--wire-bits", 4)]
+)
+def test_deep_model_on_uncentered_features_is_within_the_limit_with_the_lowest_formats(tmp_path, formats):
     """Rounding alone moves one seed's accuracy by about a point, so the limit applies to the mean."""
     dataset = prepare_tree(tmp_path)
     gaps = []
     for seed in (1, 2, 3, 7):
-        flags = ("--seed", seed, "--synchronous-steps", 128)
+        flags = ("--seed", seed, "--synchronous-steps", 128, *formats)
         summary = train_job(dataset, tmp_path / f"job-{seed}", *flags)
         expected = train_job(dataset, tmp_path / f"reference-{seed}", "--seed", seed, "--staleness", 0)
         assert summary["fresh_step_count"] < summary["steps"]

@@ -45,14 +45,14 @@ class PrecisionTest : public testing::TestWithParam<PrecisionCase> {
   std::vector<float> weights_ = make_initial_weights(spec_);
 };
 
-TEST_P(PrecisionTest, AutomaticPrecisionIsInt16InStalePassesOnly) {
+TEST_P(PrecisionTest, OnlyANamedFormatReducesFreshAndStalePasses) {
   const std::vector<float> fresh_gradient = compute_gradient("fp32", /*is_fresh=*/true);
   const std::vector<float> int16_gradient = compute_gradient("int16");
   EXPECT_TRUE(int16_gradient != compute_gradient("fp32"));
   EXPECT_TRUE(compute_gradient("int16", /*is_fresh=*/true) != fresh_gradient);
   for (const char* precision : {"auto", "bf16", "int8"}) {
     EXPECT_TRUE(compute_gradient(precision, /*is_fresh=*/true) == fresh_gradient) << precision;
-    EXPECT_TRUE(compute_gradient(precision) == int16_gradient) << precision;
+    EXPECT_TRUE(compute_gradient(precision) == compute_gradient("fp32")) << precision;
   }
 }
 

@@ -164,7 +164,6 @@ TEST(CorrectedExchangeTest, AJobWithoutHiddenHaloRowsIsFresh) {
   }
 }
 
-// The model takes the logarithm of its neighbors' rows, many of which are tiny, and negative once corrected.
 TEST(CorrectedExchangeTest, TheModelIsTheAverageOfTheOptimizersWeights) {
   const MemoryGraph graph = make_memory_graph(300);
   std::vector<double> expected;
@@ -215,6 +214,7 @@ TEST(CorrectedExchangeTest, TheResultIsTheAverageUnlessTheLastWeightsValidateBet
   EXPECT_EQ(models.size(), 2);
 }
 
+// The model takes the logarithm of its neighbors' rows, many of which are tiny, and negative once corrected.
 TEST(CorrectedExchangeTest, ANonFinitePassIsRepeatedExactly) {
   using nlohmann::json;
   constexpr uint32_t kWidth = MemoryGraph::kClassCount;

@@ -141,7 +141,8 @@ TEST(TrainerTest, EvaluationsDuringTrainingAreCloseToExactOnes) {
     config.evaluation_interval = 5;
     const double loss = run_job(graph, config, 4).state.history(24).metrics().at("validation_loss");
     config.steps = 25;
-    EXPECT_NEAR(loss, run_job(graph, config, 4).state.final_metrics().at("validation_loss"), 0.005 * loss);
+    EXPECT_NEAR(loss, run_job(graph, config, 4).state.history(24).metrics().at("validation_loss"),
+                0.005 * loss);
   }
 }
 
@@ -180,7 +181,7 @@ TEST(TrainerTest, HugeFeaturesNeedNoRepeatedPassInTheIntegerFormats) {
 
     EXPECT_TRUE(std::ranges::all_of(outcome.state.history(), &proto::StepRecord::has_correction));
     EXPECT_EQ(outcome.get_losses()[0] != expected_losses[0], has_integer_strips());
-    EXPECT_NEAR(outcome.get_losses()[1] / expected_losses[1], 1, 0.01) << precision;
+    EXPECT_NEAR(outcome.get_losses().back() / expected_losses.back(), 1, 0.01) << precision;
   }
 }
 

@@ -300,7 +300,10 @@ def test_default_training_stops_early_and_predicts_with_the_best_model(
 
     summary = run.read_summary()
     errors = {line["step"]: line["validation_mae"] for line in run.read_history() if "validation_mae" in line}
-    assert summary["best_step"] == min(errors, key=errors.get) == summary["steps"] - 15
+    assert min(errors, key=errors.get) == summary["steps"] - 15
+    if summary["exported_model"] == "unaveraged":
+        errors[summary["steps"]] = summary["validation_mae"]
+    assert summary["best_step"] == min(errors, key=errors.get)
     assert run.read_losses()[-1] < run.read_losses()[0] / 2
     assert_exported_scores(run, graph)
     assert_exported_scores(run, graph, "best", RunDirectory(tmp_path / "best").read_array())
