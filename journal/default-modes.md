@@ -18,16 +18,7 @@ The guard is deleted, with its evidence, alarms, speculation, damping and choice
 | Damping | No | It changes the training itself, and [could cost accuracy](damping-costs-generalization.md). It was not measured with corrected rows |
 | The best model of a job that ends in a spike | No | A small job would differ from `--staleness 0`. A warning names the remedy instead |
 
-### The span of the average
-
-These are 72 pairs of a job and a last step, from 8 jobs on five graphs of about 100,000 nodes. With an average, the result is the better of it and the last weights on the validation split, so that split flatters it.
-
-| Span in steps | None | 2 | **4** | 8 | 16 | 32 |
-|---|---|---|---|---|---|---|
-| Results over a point behind | 17 | 1 | 2 | 5 | 10 | 14 |
-| Mean gap | -0.32 | +0.37 | +0.32 | +0.19 | +0.03 | -0.12 |
-
-Seven more jobs finished after that choice. All 135 pairs had 23 misses without an average, and 4, 5, 9, 14 and 18 with these spans. The first guess was 8, the guard's longest span.
+[The gate](accuracy-gate.md#the-second-run-averaged-weights) has the choice of the span, and the two runs of the matrix, both of which failed.
 
 ## Where `auto` is resolved
 

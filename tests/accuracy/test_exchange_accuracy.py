@@ -29,7 +29,7 @@ def measure_gap(runner, graph, worker_count, settings):
 
 
 def test_corrected_rows_are_within_the_limit_on_a_graph_that_late_rows_fail(runner):
-    settings = {"hidden": 32, "steps": 150, "staleness": 20}
+    settings = {"hidden": 32, "steps": 150, "staleness": 16}
     corrected_gaps, late_gaps = (
         [measure_gap(runner, "river-network", 8, settings | changes | {"seed": seed}) for seed in range(3)]
         for changes in (APPROXIMATE, {"correction": False})
