@@ -70,18 +70,24 @@ std::string join_guard_decisions(const proto::ModelState& state) {
 
 TEST(GuardSnapshotTest, RestoringAroundTheSwitchToFreshChangesNothing) {
   const MemoryGraph graph = make_memory_graph(300);
-  const JobConfig config = {.hidden = 16,
-                            .steps = 160,
-                            .learning_rate = 0.7,
-                            .wire_bits = 4,
-                            .synchronous_steps = 0,
-                            .precision = "int16"};
-  const proto::ModelState expected = run_job(graph, config, 3).state;
-  ASSERT_THAT(join_guard_decisions(expected), testing::HasSubstr("switches to fresh"));
-  EXPECT_GT(std::ranges::count_if(expected.history(), &proto::StepRecord::is_fresh), 32);
-  EXPECT_GT(std::ranges::count_if(expected.history(), &proto::StepRecord::rate_reduction), 0);
-  EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
-              serialize_message(expected));
+  int64_t rate_reduction_count = 0;
+  // At these rates, rounding decides whether the guard also reduces the rate.
+  for (const double learning_rate : {0.6, 0.7, 0.8, 0.9}) {
+    SCOPED_TRACE(learning_rate);
+    const JobConfig config = {.hidden = 16,
+                              .steps = 160,
+                              .learning_rate = learning_rate,
+                              .wire_bits = 4,
+                              .synchronous_steps = 0,
+                              .precision = "int16"};
+    const proto::ModelState expected = run_job(graph, config, 3).state;
+    ASSERT_THAT(join_guard_decisions(expected), testing::HasSubstr("switches to fresh"));
+    EXPECT_GT(std::ranges::count_if(expected.history(), &proto::StepRecord::is_fresh), 32);
+    rate_reduction_count += std::ranges::count_if(expected.history(), &proto::StepRecord::rate_reduction);
+    EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
+                serialize_message(expected));
+  }
+  EXPECT_GT(rate_reduction_count, 0);
 }
 
 TEST(GuardSnapshotTest, AutomaticPrecisionStartsWithTheBitsOfFp32AndRestoresAcrossBothSwitches) {
