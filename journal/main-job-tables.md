@@ -162,7 +162,7 @@ Commit 00e45513 ran on generator seed 68111 and 64 slower machines, in turn with
 | Results | 1 | 0.0 | 0.4 | 0.5 | 0.5 | 0.0 | 34% | 5% | 0% | 55% | 1% | 4% |
 | **Job** | | **11.2** | | | **100** | **14** | | | | | | |
 
-The typical step took 209 ms, and the slowest 1% at least 530 ms. No machine delayed the job by over 5%; of the five that were last longest, three had slower processors and two were stopped by their hosts. Relaying raises the bytes from 18 to 29 GB.
+The typical step took 209 ms, and the slowest 1% at least 530 ms. No machine delayed the job by over 5%; of the five that were last longest, three had slower processors and two were stopped by their hosts. It sent 29 GB, against 18 GB on the first set, probably because its rounds are now relayed.
 
 | Obstacle | Seconds of the 100 | Remedy to try |
 |---|---|---|
