@@ -7,4 +7,4 @@ source scripts/python.sh
 
 scripts/build.sh halograph training_accuracy >&2
 install_python >&2
-exec "$python" -m bench.accuracy "$@"
+exec "$python" -m bench.accuracy.gate "$@"

@@ -13,7 +13,7 @@ from bench.local_jobs import Benchmark, Graph
 GRAPHS = {"road-sensor": Graph("road-sensor", 2_500_000), "power-law": Graph("power-law", 2_000_000)}
 MODES = {
     "exact": "--staleness 0",
-    "stale": "--guard off",
+    "stale": "--exchange background",
     "corrected": "--exchange corrected",
 }
 HEADER = "graph mode workers blocks: job s, step ms, boundary MB, all-reduce kB, worker/reserved MiB, digest"

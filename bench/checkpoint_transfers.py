@@ -22,7 +22,7 @@ from bench.main_job.cluster import Cluster, start_cluster
 from bench.main_job.namespaces import create_topology
 from bench.recovery import wait_for_progress
 
-JOB_FLAGS = ["--threads", 1, "--layers", 4, "--hidden", 256, "--guard", "off", "--rebalance", "off"]
+JOB_FLAGS = ["--threads", 1, "--layers", 4, "--hidden", 256, "--exchange", "background", "--rebalance", "off"]
 PRECISION_FLAGS = ["--precision", "auto", "--wire-bits", 8]
 CHECKPOINT_STEP = 12
 

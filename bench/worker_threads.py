@@ -21,7 +21,7 @@ from bench.main_job.namespaces import create_topology
 
 FEATURE_COUNT = 256
 JOB_FLAGS = ["--hidden", 256, "--dropout", 0.1, "--learning-rate", 0.001, "--steps", 24]
-JOB_FLAGS += ["--guard", "off", "--rebalance", "off"]
+JOB_FLAGS += ["--exchange", "background", "--rebalance", "off"]
 
 
 def time_copies(benchmark: Benchmark, graph: Graph, copy_count: int, scratch: Path) -> float:

@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records a design decision: the problem, every option with its numbers, the failures and the wrong guesses. It describes the code at the time of writing, and the [documentation](../README.md#documentation) describes it today. In particular, 0.4.0 has no gradient quorum, no bf16 or int8 kernels and no witnesses.
+Each entry records a design decision: the problem, every option with its numbers, the failures and the wrong guesses. It describes the code at the time of writing, and the [documentation](../README.md#documentation) describes it today. In particular, 0.5.0 has no guard, no gradient quorum, no bf16 or int8 kernels and no witnesses.
 
 A new entry needs a row below, which `tests/docs` checks. An entry that is superseded, wholly or in part, also says so under its title.
 
@@ -14,7 +14,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [accuracy-gate](accuracy-gate.md) | Corrected rows with the mixed format fail the rule on 1 million nodes, with and without averaged weights. | Current |
 | [staleness-schedule](staleness-schedule.md) | Rows are refreshed in S staggered phases, and a ridge regression corrects their drift. | Current |
 | [weight-delay](weight-delay.md) | Weights are never stale: an update that is one step late lost 12 points. | Current |
-| [modes-on-machines](modes-on-machines.md) | Stale 8-bit rows stay the normal mode, because they remove waits as well as bytes. | Current |
+| [modes-on-machines](modes-on-machines.md) | Stale 8-bit rows stay the normal mode, because they remove waits as well as bytes. | **Superseded** by [default-modes](default-modes.md) |
 | [exact-savings](exact-savings.md) | A fresh pass sends only the rows that the loss needs, or their partial sums. | Current |
 | [exchange-speed](exchange-speed.md) | Stale rows travel as coded differences with a one-byte scale. | Current, except for the default of 4 bits, which is now 8; see [reduced-defaults](reduced-defaults.md) |
 | [denoised-rows](denoised-rows.md) | With much dropout, owners send rows that they compute without it. | Current |
@@ -29,29 +29,30 @@ The entries, and the independent tests, reviews and outside checks that they cit
 
 | Entry | Decision | Status |
 |---|---|---|
+| [default-modes](default-modes.md) | A job's size selects the corrected exchange and the mixed format, and the guard is deleted. | Current |
 | [guard](guard.md) | Alarms on curvature and loss switched to fresh rows, and trials switched back. | **Superseded** by [accuracy-policy](accuracy-policy.md) |
-| [accuracy-policy](accuracy-policy.md) | One policy chooses the mode, damps the rate and averages the weights. | Current, except for its rules for the quorum, and those that [guard-ablation](guard-ablation.md) deleted |
-| [guard-ablation](guard-ablation.md) | Each of the guard's rules was removed in turn, and three without a gain were deleted. | Current |
+| [accuracy-policy](accuracy-policy.md) | One policy chooses the mode, damps the rate and averages the weights. | **Superseded** by [default-modes](default-modes.md) |
+| [guard-ablation](guard-ablation.md) | Each of the guard's rules was removed in turn, and three without a gain were deleted. | **Superseded** by [default-modes](default-modes.md) |
 | [oscillation](oscillation.md) | Delay compensation cancels the oscillation that cached gradients cause in Adam. | Current |
-| [loss-spikes](loss-spikes.md) | A rising loss lowers the learning rate, which recovers over 24 steps. | Current |
-| [sustained-damping](sustained-damping.md) | Only a rise beyond the loss's own fluctuation damps, to a quarter at the lowest. | Current |
-| [synchronous-start](synchronous-start.md) | Every guarded job begins with exact, undamped steps. | Current |
-| [early-end-of-start](early-end-of-start.md) | The synchronous start ends after half or three quarters of its steps if the loss falls steadily. | Current |
-| [stale-evidence](stale-evidence.md) | A job uses stale rows only if its loss never rose and its validation loss follows. | Current |
-| [damping-costs-generalization](damping-costs-generalization.md) | A job that is unstable during its start stays synchronous. | Current |
-| [late-plateau](late-plateau.md) | A job that is on a plateau during its start stays synchronous. | Current |
-| [stale-dropout-noise](stale-dropout-noise.md) | A job with too much dropout noise on its cut edges stays synchronous. | Current |
-| [late-curvature-alarm](late-curvature-alarm.md) | After an automatic start, the curvature limit is 0.7% of the loss scale. | Current |
-| [oscillation-below-loss-floor](oscillation-below-loss-floor.md) | Without dropout, the alarm compares a rise with the loss itself, however small. | Current |
-| [result-model](result-model.md) | A job returns its averaged, last or best weights, by a fixed rule. | Current |
+| [loss-spikes](loss-spikes.md) | A rising loss lowers the learning rate, which recovers over 24 steps. | **Superseded** by [default-modes](default-modes.md) |
+| [sustained-damping](sustained-damping.md) | Only a rise beyond the loss's own fluctuation damps, to a quarter at the lowest. | **Superseded** by [default-modes](default-modes.md) |
+| [synchronous-start](synchronous-start.md) | Every guarded job begins with exact, undamped steps. | **Superseded** by [default-modes](default-modes.md) |
+| [early-end-of-start](early-end-of-start.md) | The synchronous start ends after half or three quarters of its steps if the loss falls steadily. | **Superseded** by [default-modes](default-modes.md) |
+| [stale-evidence](stale-evidence.md) | A job uses stale rows only if its loss never rose and its validation loss follows. | **Superseded** by [default-modes](default-modes.md) |
+| [damping-costs-generalization](damping-costs-generalization.md) | A job that is unstable during its start stays synchronous. | **Superseded** by [default-modes](default-modes.md) |
+| [late-plateau](late-plateau.md) | A job that is on a plateau during its start stays synchronous. | **Superseded** by [default-modes](default-modes.md) |
+| [stale-dropout-noise](stale-dropout-noise.md) | A job with too much dropout noise on its cut edges stays synchronous. | **Superseded** by [default-modes](default-modes.md) |
+| [late-curvature-alarm](late-curvature-alarm.md) | After an automatic start, the curvature limit is 0.7% of the loss scale. | **Superseded** by [default-modes](default-modes.md) |
+| [oscillation-below-loss-floor](oscillation-below-loss-floor.md) | Without dropout, the alarm compares a rise with the loss itself, however small. | **Superseded** by [default-modes](default-modes.md) |
+| [result-model](result-model.md) | A job returns its averaged, last or best weights, by a fixed rule. | **Superseded** by [default-modes](default-modes.md) |
 | [default-rounding](default-rounding.md) | The defaults of 0.2.0, bf16 and 4-bit rows, gave way to fp32 and 32 bits. | **Superseded** by [reduced-defaults](reduced-defaults.md) |
-| [reduced-defaults](reduced-defaults.md) | Only stale steps use int16 and 8-bit rows, and they do so by default. | Current |
+| [reduced-defaults](reduced-defaults.md) | Only stale steps use int16 and 8-bit rows, and they do so by default. | **Superseded** by [default-modes](default-modes.md) |
 
 ## Kernels and memory
 
 | Entry | Decision | Status |
 |---|---|---|
-| [subgraphs](subgraphs.md) | GraphSAGE, GCN and GIN run on cache-resident subgraphs, with 16 bits forward and 8 backward on request. | Current |
+| [subgraphs](subgraphs.md) | GraphSAGE, GCN and GIN run on cache-resident subgraphs, with 16 bits forward and 8 backward in large jobs. | Current |
 | [kernels](kernels.md) | A pass takes tiles of rows through all of its SIMD kernels while they are in the cache. | Current for GAT and GINE, in fp32; see [subgraphs](subgraphs.md) |
 | [fp32-tuning](fp32-tuning.md) | The fp32 step was tuned against its roofline, one change at a time. | Current for GAT and GINE; see [subgraphs](subgraphs.md) |
 | [int16](int16.md) | int16 with a scale per row was the only reduced format. | **Superseded** by [subgraphs](subgraphs.md) |

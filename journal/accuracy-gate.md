@@ -4,7 +4,7 @@
 
 ## The question
 
-May `--exchange corrected --precision mixed` be the default of large jobs, and from which size on? Both parts were tuned on graphs of at most 500,000 nodes, and neither had been judged together with the other. Each job must end within a point of `--staleness 0 --precision fp32`, on graphs and seeds that played no part in the design. [The guide](../docs/guide/accuracy.md#the-corrected-exchange) has the rule.
+May `--exchange corrected --precision mixed` be the default of large jobs, and from which size on? Both parts were tuned on graphs of at most 500,000 nodes, and neither had been judged together with the other. Each job must end within a point of `--staleness 0 --precision fp32`, on graphs and seeds that played no part in the design. [The guide](../docs/guide/accuracy.md#the-matrix) has the rule.
 
 One pair of runs on 1 million nodes takes 2 to 100 core-minutes, so the matrix needs other machines. The cells, and the choice of those that get controls, were fixed before each run.
 

@@ -1,5 +1,7 @@
 # One accuracy policy
 
+**Superseded** by [default-modes](default-modes.md).
+
 **Partly superseded:** its rules for the quorum, and those that [guard-ablation](guard-ablation.md) deleted.
 
 ## Problem

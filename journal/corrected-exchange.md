@@ -8,7 +8,7 @@ The original design refreshes cached rows in the background, a step late. Such a
 
 `--exchange corrected` keeps the cached rows and their age bound, and corrects them **within the step**. That departs from the background refresh, because no scheme without waits was safe. The refresh remains as `--exchange background`. With dropout, nearly every embedding is corrected in every step, and its cache only shortens the correction.
 
-`auto` does not select it yet: it did not pass the [gate](accuracy-gate.md).
+`auto` [selects it for large jobs](default-modes.md).
 
 ## Options
 
@@ -30,7 +30,20 @@ Unbiased is not enough. With a weak signal, a tolerance of 0.1 for embeddings lo
 
 ## In the trainer
 
-[Accuracy](../docs/guide/accuracy.md#the-corrected-exchange) has the measured jobs. A corrected step sent 6.1 to 15 times fewer bytes.
+These single pairs of runs are all in fp32, with hidden 32. `far-signal` has 200,000 nodes and 75% cut edges, and `road-sensor` 200,000 nodes on 16 partitions, or 50,000 on 8 for links. Bytes are those of boundary rows, against `--staleness 0`.
+
+| Job | Steps | Reference | Final gap | Bits per value: embeddings, gradients | Fewer bytes |
+|---|---|---|---|---|---|
+| The main job's model on `road-sensor` | 400 | 95.4 | -0.06 | 5.2, 3.2 | 7.6x |
+| The same, whitened | 100 | 96.8 | +0.04 | 5.8, 2.5 | 7.7x |
+| GraphSAGE with dropout 0.3 on `far-signal` | 400 | 75.1 | -0.16 | 6.7, 3.8 | 6.1x |
+| 6 residual, normalized layers with dropout 0.1 on `far-signal` | 200 | 68.6 | +0.07 | 7.0, 2.5 | 6.7x |
+| GAT on `far-signal` | 200 | 31.9 | +0.26 | 2.9, 1.2 | 15x |
+| A captured GraphSAGE with maxima and dropout 0.1 on `road-sensor` | 100 | 39.9 | -0.80 | 5.9, 2.5 | 7.6x |
+| Link prediction on `road-sensor`, three seeds | 100 | 74.3, 81.6, 82.3 | **-1.94**, -0.40, +0.90 | 4.0 to 4.7, 3.4 | 7.9 to 8.8x |
+| The first of those seeds | 400 | 85.1 | +2.46 | 3.8, 3.4 | 8.9x |
+
+The measured errors were 0.021 to 0.022 for embeddings and 0.13 to 0.22 for gradients. GAT, the captured model and the short link predictions were far from converged. Where the link prediction missed, both controls were 0.3 behind, and `--row-tolerance 0.003` was 0.2 behind.
 
 The simulation had sent single rows before their activation and dropout. The trainer's rows come after both, and are partial sums where those are fewer. The least saving is therefore that of a high dropout.
 

@@ -1,5 +1,7 @@
 # Damping loss spikes cost an overfitting model accuracy
 
+**Superseded** by [default-modes](default-modes.md).
+
 **Found by** an independent test of accuracy.
 
 **Symptom.** GIN with width 32 on road-sensor with 30,000 nodes ended 1.4 points behind on average and up to 3.7, also on one worker. Its synchronous runs move by up to 2.2 with the worker count.
@@ -23,6 +25,6 @@ The size of a spike does not tell the two apart: synchronous runs of both have l
 
 **Cost.** Such a job gains nothing from stale rows or a quorum, however long it is. Dropout on a few thousand training nodes, and the whitened optimizer on road-sensor, also exceed the limit. Without damping, it can [end inside a spike](bugs/training.md#a-job-that-stayed-synchronous-could-return-a-collapsed-model). After a move, it is the synchronous run of another partition map, and differs as much as those do. Boundary rows now come first in stale fp32 steps too, which [once cost 0 to 11%](guard.md) of their processor time.
 
-**Still open: training that becomes unstable after the start.** rare-labels and GAT with balanced class weights [end up to 3.4 behind](../docs/guide/accuracy.md#misses), where their synchronous runs move further with the worker count. Their starts raise the loss by 0.5 to 2.6%, as do those of most graphs that end within 0.3. A limit of zero would cover them, and would leave few small graphs with stale rows.
+**Still open: training that becomes unstable after the start.** rare-labels and GAT with balanced class weights end up to 3.4 behind, where their synchronous runs move further with the worker count. Their starts raise the loss by 0.5 to 2.6%, as do those of most graphs that end within 0.3. A limit of zero would cover them, and would leave few small graphs with stale rows.
 
 **Tests.** `test_overfitting_model_with_loss_spikes_stays_synchronous`, `SynchronousStartTest.AnUpdateThatRaisesTheLossKeepsTheJobSynchronous`, and `FirstStepsTest`'s two tests of the bits.

@@ -1,5 +1,7 @@
 # Ending the synchronous start on evidence
 
+**Superseded** by [default-modes](default-modes.md).
+
 [A plateau after the early end](bugs/plateau-after-early-end.md) later removed this mechanism.
 
 **Problem.** The main job's 128 exact steps are a third of its steps, and its slowest ones. The count was chosen for [small graphs that overfit](synchronous-start.md), and it also gives the guard time to see [instability](damping-costs-generalization.md) and [plateaus](late-plateau.md).

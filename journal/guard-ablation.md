@@ -1,5 +1,7 @@
 # Which of the guard's rules still gain
 
+**Superseded** by [default-modes](default-modes.md).
+
 **Problem.** Most rules were added before the synchronous start and the exact first layer, each for one failure. Nobody had measured whether they still gain.
 
 **Method.** Each row removes one rule and repeats the jobs that it can affect, with the same seeds, in fp32 with 32-bit rows and a start of 128 steps. *Worst* is the mean of each job's lowest gap at any fifth step from 100 on, by its weight average. A *miss* is a job for which that is below -1. A difference of one or two misses is weak evidence.

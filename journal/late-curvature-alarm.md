@@ -1,5 +1,7 @@
 # The curvature alarm came after the harm
 
+**Superseded** by [default-modes](default-modes.md).
+
 **Found by** a search for a graph on which to test the quorum after the synchronous start.
 
 **Symptom.** On critical-bridges with width 16, default jobs that ended near step 200 or 320 were 1.8 to 2.5 points behind, on all three seeds. Synchronous training is stable there, and its runs on 2 and 8 partitions end within 0.1.

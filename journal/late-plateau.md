@@ -1,5 +1,7 @@
 # A job that left a plateau after its synchronous start ended behind
 
+**Superseded** by [default-modes](default-modes.md).
+
 **Found by** the validation of [another fix](bugs/training.md#with-dropout-the-weight-average-lagged) on a new graph.
 
 **Symptom.** On a parity task, a default job ended 3.3 points behind. Further graphs and seeds had possible last steps up to 24 points behind.
@@ -24,7 +26,7 @@ The rule also keeps all eight tested seeds of GAT on rare-fraud synchronous, whi
 - *Checking only the second quarter,* so that jobs that converge early keep their stale rows. It caught none of the third row's jobs, whose smoothed loss is still falling from the easy labels then.
 - *Extending the start until the plateau ends* was not built. The find's job had left its plateau by step 100, and its gap arose 200 steps later. road-sensor's loss also accelerates at step 128.
 
-**Cost.** The loss does not tell a plateau from convergence, so a job that converges during its start stays synchronous too, as do some whose loss oscillates. Such a job exchanges every row in every step and has no quorum. [Accuracy](../docs/guide/accuracy.md#the-matrix) counts them.
+**Cost.** The loss does not tell a plateau from convergence, so a job that converges during its start stays synchronous too, as do some whose loss oscillates. Such a job exchanges every row in every step and has no quorum. Accuracy counts them.
 
 **Still open.** A model that overfits on its plateau lowers its loss by 3.6 to 5.4%, too close to road-sensor for a higher limit. These are the four misses, each beside its synchronous run on 1, 2, 3, 4, 5, 6, 8, 12 and 16 workers at the same step:
 

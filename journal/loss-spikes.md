@@ -1,5 +1,7 @@
 # Loss spikes
 
+**Superseded** by [default-modes](default-modes.md).
+
 ## Problem
 
 At default settings amazon-computers ended 3.7 ± 2.6 points behind its synchronous twin over 30 seeds, with a median of +0.1. Eight seeds were 11 to 35 points behind and three 15 to 20 ahead. highcut-small with 4 layers was as erratic.

@@ -1,5 +1,7 @@
 # Fresh and stale steps on separate machines
 
+**Superseded** by [default-modes](default-modes.md).
+
 ## Question
 
 After the exact savings, stale rows gain only 1.07x over `--staleness 0` on one host. That host has no latency, no cost

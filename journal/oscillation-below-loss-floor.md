@@ -1,5 +1,7 @@
 # The floor of the loss scale hid an oscillation
 
+**Superseded** by [default-modes](default-modes.md).
+
 **Found by** running the default cells on new seeds. purchases ended 1.29 points behind on seed 8815, and 0.43 behind on average, although its synchronous run is stable. Release 0.3.0 has a mean of -0.36.
 
 **Cause.** The model fits its training labels, and its loss is 0.003 by step 200. About then, stale rows start an oscillation: from step 129 on, the loss rises in 29 to 128 steps per job, against none in 13 of the 16 synchronous runs. The limit on a rise was 3% of the loss scale, whose floor is 0.92 here, so it was about 20 times the lowest loss. Twelve jobs had their first alarm after step 310, in a spike to a loss of 0.12 to 1.7. The other four had none, and ended 0.46 to 0.67 behind.

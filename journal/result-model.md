@@ -1,5 +1,7 @@
 # Which model a job returns
 
+**Superseded** by [default-modes](default-modes.md).
+
 **Problem.** Release 0.3.0 listed three kinds of job that could end over a point behind their synchronous run, each with a failing test: [a lagging weight average](bugs/training.md#the-weight-average-lagged-while-rare-classes-were-learned), [a plateau hidden by overfitting](late-plateau.md), and [late instability](damping-costs-generalization.md). The guess was that returning the best validated model would fix the last two. It fixes neither.
 
 **Decision.**

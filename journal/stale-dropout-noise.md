@@ -1,5 +1,7 @@
 # A few stale steps ruined models with dropout and a high cut
 
+**Superseded** by [default-modes](default-modes.md).
+
 **Found by** an independent test of the [synchronous start](synchronous-start.md), and by that change's own measurements.
 
 **Symptom.** With 75% cut edges and dropout 0.5, default jobs ended 3 to 16 points behind, one after only 27 stale steps. highcut-small with width 16 and dropout 0.1 had no alarm, and ended up to 1.4 behind.

@@ -1,5 +1,7 @@
 # Stale rows only on evidence
 
+**Superseded** by [default-modes](default-modes.md).
+
 ## Problem
 
 A job became stale unless one of four rules objected, and each release found another kind of job that missed: [late instability](bugs/late-instability-missed-accuracy.md), and [weight decay](bugs/weight-decay-lost-accuracy.md) after it. A rule for each kind does not converge.
@@ -31,7 +33,7 @@ Two of its jobs still missed at earlier last steps, both with weight decay and w
 
 ## The main job
 
-With the early end, `bench/main_job.sh --nodes 2000000 --seed 41077` had the digest of 0.4.0 and 335 stale steps, and took 49 s against 57 s synchronously. It now has 271, and [the guide](../docs/guide/accuracy.md#which-jobs-use-stale-rows) has its times on loopback, about 3% more. On 64 machines with capped links, a fresh step took about 0.4 s longer than a stale one, so the 64 steps should add 25 s to 228 s. That was not measured.
+With the early end, `bench/main_job.sh --nodes 2000000 --seed 41077` had the digest of 0.4.0 and 335 stale steps, and took 49 s against 57 s synchronously. It now has 271, and the guide has its times on loopback, about 3% more. On 64 machines with capped links, a fresh step took about 0.4 s longer than a stale one, so the 64 steps should add 25 s to 228 s. That was not measured.
 
 On 2 and 10 million nodes, three seeds each, its smallest decrease in one step was 0.14%, its decrease at the end of the start 40 to 50% per quarter, and its generalization gap at most 0.6%.
 

@@ -1,5 +1,7 @@
 # The guard's damping sustained an oscillation
 
+**Superseded** by [default-modes](default-modes.md).
+
 **Found by** the outside check of 0.2.0 (training).
 
 **Symptom.** A default regression on features in [0, 1] ended 2 to 3 points behind, with three quarters of its steps damped.

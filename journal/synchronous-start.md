@@ -1,5 +1,7 @@
 # Short jobs, and jobs whose first updates overshoot, ended behind
 
+**Superseded** by [default-modes](default-modes.md).
+
 **Found by** the [accuracy matrix](accuracy-matrix.md) and the outside check of 0.2.0 (training).
 
 **Symptom.** A job with a low cut that ended in its first tens of steps was up to 9 points behind. At rate 0.03 and width 128, jobs ended 1 to 2 points behind, and one seed of amazon-computers 40.

@@ -48,7 +48,7 @@ check_sanitizers() {
   check_command "${train[@]}" --workers 4 --threads 1 --precision int16 --guard off \
     --output "$directory/int16"
   check_command train "$directory/dataset" --replay "$directory/int16" --output "$directory/replay"
-  check_command "${train[@]}" --workers 2 --threads 2 --optimizer whitened \
+  check_command "${train[@]}" --workers 2 --threads 2 --optimizer whitened --precision mixed \
     --output "$directory/whitened"
   check_command train "$directory/dataset" --model gatv2 --heads 2 --hidden 16 --layers 2 --dropout 0.1 \
     --steps 4 --guard off --workers 2 --threads 3 --output "$directory/program"

@@ -9,12 +9,10 @@ from pathlib import Path
 
 import numpy as np
 
-from bench.accuracy.cells import ROAD_SENSOR_FLAGS
-from bench.accuracy.derived_graphs import DERIVED_GRAPHS, TARGET_CHANGES
+from bench.accuracy.derived_graphs import TARGET_CHANGES
 from bench.accuracy.feature_graphs import FEATURE_GENERATORS
 from bench.accuracy.graphs import GENERATORS, write_graph
 from bench.accuracy.held_out_graphs import HELD_OUT_GENERATORS
-from bench.accuracy.large_graphs import LARGE_GENERATORS
 from bench.accuracy.raw_data_graphs import RAW_DATA_GENERATORS
 from bench.accuracy.scalable_graphs import (
     ROAD_SENSOR_KINDS,
@@ -23,11 +21,10 @@ from bench.accuracy.scalable_graphs import (
     write_real_graph,
 )
 from bench.accuracy.sensor_graphs import SENSOR_GENERATORS
-from bench.accuracy.slow_graphs import PLATEAU_GENERATORS, UPSTREAM_SUM_GENERATORS
 from bench.accuracy.task_graphs import TASK_GENERATORS
 
 ALL_GENERATORS = GENERATORS | SENSOR_GENERATORS | FEATURE_GENERATORS | TASK_GENERATORS | HELD_OUT_GENERATORS
-ALL_GENERATORS |= RAW_DATA_GENERATORS | LARGE_GENERATORS | PLATEAU_GENERATORS | UPSTREAM_SUM_GENERATORS
+ALL_GENERATORS |= RAW_DATA_GENERATORS
 SPLIT_FILES = {"validation": "valid_index.npy", "test": "test_index.npy"}
 # For a graph without its own assignment.
 DEFAULT_PARTITION_COUNT = 16
@@ -92,14 +89,7 @@ class DatasetStore:
         if ":" in name:
             kind, node_count, seed = name.split(":")
             return self._write_scalable_input(kind, int(node_count), int(seed), path)
-        if name in DERIVED_GRAPHS:
-            base_name, change_targets = DERIVED_GRAPHS[name]
-            self._write_input(base_name, path)
-            change_targets(path)
-            return True
-        if name in ROAD_SENSOR_FLAGS:
-            run_command(self.program, "generate", "road-sensor", *ROAD_SENSOR_FLAGS[name], "--output", path)
-        elif name in ALL_GENERATORS:
+        if name in ALL_GENERATORS:
             write_graph(name, path, ALL_GENERATORS)
         elif self.external_directory is not None and (self.external_directory / name).is_dir():
             shutil.copytree(self.external_directory / name, path)

@@ -8,11 +8,6 @@ import numpy as np
 SPLIT_NAMES = ("train_index", "valid_index", "test_index")
 
 
-def add_sample_weights(directory: Path) -> None:
-    node_count = len(np.load(directory / "labels.npy"))
-    np.save(directory / "sample_weights.npy", np.random.default_rng(0).lognormal(0, 0.5, node_count))
-
-
 def move_labels_to_edges(directory: Path) -> None:
     """The first in-edge of each node of a split becomes a pair of that split, with its source's label."""
     edges, labels = np.load(directory / "edge_index.npy"), np.load(directory / "labels.npy")
@@ -40,12 +35,6 @@ def draw_nearby_pairs(directory: Path) -> None:
     remove_labels(directory)
 
 
-# The base graph, and its change.
-DERIVED_GRAPHS: dict[str, tuple[str, Callable[[Path], None]]] = {
-    "road-sensor-weighted": ("road-sensor-500k", add_sample_weights),
-    "road-sensor-edges": ("road-sensor-500k", move_labels_to_edges),
-    "road-sensor-links": ("road-sensor-50k", remove_labels),
-}
 # The base kind of a graph of any size, and its change.
 TARGET_CHANGES: dict[str, tuple[str, Callable[[Path], None]]] = {
     "road-edges": ("road", move_labels_to_edges),

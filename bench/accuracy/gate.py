@@ -16,8 +16,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from bench.accuracy.captured_runner import CapturingRunner
-from bench.accuracy.cells import Settings
+from bench.accuracy.captured import CapturingRunner
 from bench.accuracy.controls import (
     CHAOTIC_SEED_COUNT,
     CLASSIFICATION_SEED_COUNT,
@@ -27,13 +26,16 @@ from bench.accuracy.controls import (
 )
 from bench.accuracy.gate_cells import GATE_CELLS, GateCell
 from bench.accuracy.gate_records import CONTROL_ROLES, RecordStore, RunRecord, format_summary
-from bench.accuracy.runner import Job, Runner
+from bench.accuracy.options import make_parser
+from bench.accuracy.runner import Job, Outcome, Runner, Settings
 
 APPROXIMATE_SETTINGS: Settings = {"exchange": "corrected", "precision": "mixed"}
 REFERENCE_SETTINGS: Settings = {"staleness": 0, "precision": "fp32"}
 # The seeds that classify a cell start this far above those of its jobs.
 CLASSIFICATION_SEED_OFFSET = 500
 FIRST_COMPARED_STEP = 100
+
+Metrics = dict[str, float]
 
 
 @dataclass(frozen=True)
@@ -45,6 +47,39 @@ class Run:
 
 def list_control_roles(cell: GateCell) -> tuple[str, ...]:
     return CONTROL_ROLES if cell.settings.get("dropout") else ("weights",)
+
+
+def list_classification_seeds(first_seed: int) -> range:
+    first_seed += CLASSIFICATION_SEED_OFFSET
+    return range(first_seed, first_seed + CLASSIFICATION_SEED_COUNT)
+
+
+def classify_cells(store: RecordStore, cells: list[GateCell], first_seed: int) -> None:
+    """Stores the chaotic steps of each cell whose controls have all finished."""
+    for cell in cells:
+        name = cell.describe_cell()
+        gaps = [
+            store.compute_gaps(name, seed, CONTROL_ROLES) for seed in list_classification_seeds(first_seed)
+        ]
+        if name not in store.chaotic_steps and all(
+            len(runs) == len(list_control_roles(cell)) for runs in gaps
+        ):
+            store.set_chaotic_steps(name, find_chaotic_steps(gaps))
+
+
+def list_exported_metrics(outcome: Outcome) -> dict[int, Metrics]:
+    """By last step, those of the weights that a job exports if it ends there."""
+    selection = outcome["selection"]
+    sign = 1 if selection["is_higher_better"] else -1
+    unaveraged_metrics = dict(outcome["unaveraged_metrics"])
+    return {RESULT_STEP: outcome["metrics"]} | {
+        row["step"]: max(
+            (row["metrics"], unaveraged_metrics.get(row["step"], row["metrics"])),
+            key=lambda metrics: sign * metrics[selection["metric"]],
+        )
+        for row in outcome["evaluations"]
+        if FIRST_COMPARED_STEP <= row["step"] < len(outcome["losses"])
+    }
 
 
 class MemoryBudget:
@@ -77,6 +112,9 @@ class Gate:
     approximate_settings: Settings
     concurrent_job_count: int
     memory: MemoryBudget
+    # Of each cell's seeds, this process runs those with this remainder.
+    shard_index: int = 0
+    shard_count: int = 1
 
     def get_graph_name(self, cell: GateCell) -> str:
         return f"{cell.kind}:{cell.node_count}:{self.first_seed}"
@@ -92,7 +130,10 @@ class Gate:
     def measure_run(self, run: Run) -> None:
         """A job that fails has scores that are not finite."""
         name = run.cell.describe_cell()
-        if (name, run.seed, run.role) in self.store.records:
+        if (
+            run.seed % self.shard_count != self.shard_index
+            or (name, run.seed, run.role) in self.store.records
+        ):
             return
         job = self.make_job(run)
         try:
@@ -106,28 +147,37 @@ class Gate:
             return
         if job.settings.get("exchange") == "corrected" and "corrections" not in outcome:
             raise ValueError(f"{name}: the job with seed {run.seed} has no corrected step")
-        metrics = {RESULT_STEP: outcome["metrics"]} | {
-            row["step"]: row["metrics"]
-            for row in outcome["evaluations"]
-            if FIRST_COMPARED_STEP <= row["step"] < len(outcome["losses"])
-        }
         get_scores = self.runner.graphs[job.graph].get_scores
-        scores = [(step, *entry) for step, values in metrics.items() for entry in get_scores(values).items()]
+
+        def list_scores(metrics: dict[int, Metrics]) -> list[tuple[int, str, float]]:
+            return [
+                (step, *entry) for step, values in metrics.items() for entry in get_scores(values).items()
+            ]
+
+        candidates = {
+            "last": dict(outcome["unaveraged_metrics"]),
+            "averaged": {row["step"]: row["metrics"] for row in outcome["evaluations"]},
+        }
         self.store.add_record(
             RunRecord(
-                name, run.seed, run.role, scores, outcome["boundary_bytes"], outcome["step_cpu_seconds"]
+                name,
+                run.seed,
+                run.role,
+                list_scores(list_exported_metrics(outcome)),
+                outcome["boundary_bytes"],
+                outcome["step_cpu_seconds"],
+                {kind: list_scores(metrics) for kind, metrics in candidates.items() if candidates["last"]},
             )
         )
-
-    def list_classification_seeds(self) -> range:
-        first_seed = self.first_seed + CLASSIFICATION_SEED_OFFSET
-        return range(first_seed, first_seed + CLASSIFICATION_SEED_COUNT)
 
     def list_judged_runs(self, cells: list[GateCell]) -> list[Run]:
         """Every cell's first seed precedes the second ones. Only a cell with chaotic steps needs controls."""
         runs = []
         for cell in cells:
-            chaotic_steps = self.store.chaotic_steps.get(cell.describe_cell(), [])
+            # A shard lacks the controls of the others, so it prepares for a chaotic result.
+            chaotic_steps = self.store.chaotic_steps.get(
+                cell.describe_cell(), [RESULT_STEP] * cell.has_controls
+            )
             roles = ("reference", "job", *(list_control_roles(cell) if chaotic_steps else ()))
             seed_count = CHAOTIC_SEED_COUNT if RESULT_STEP in chaotic_steps else cell.seed_count
             runs += [
@@ -136,17 +186,12 @@ class Gate:
         return sorted(runs, key=lambda run: run.seed)
 
     def measure_cells(self, cells: list[GateCell]) -> None:
-        """No approximate job starts before every cell is classified."""
-        unclassified_cells = [
-            cell
-            for cell in cells
-            if cell.has_controls and cell.describe_cell() not in self.store.chaotic_steps
-        ]
-        seeds = self.list_classification_seeds()
+        """No approximate job starts before the controls that classify the cells have finished."""
         controls = [
             Run(cell, seed, role)
-            for cell in unclassified_cells
-            for seed in seeds
+            for cell in cells
+            if cell.has_controls
+            for seed in list_classification_seeds(self.first_seed)
             for role in ("reference", *list_control_roles(cell))
         ]
         with ThreadPoolExecutor(self.concurrent_job_count) as pool:
@@ -155,19 +200,14 @@ class Gate:
                 if not is_present:
                     raise FileNotFoundError(f"graph {name} is not in --graphs")
             list(pool.map(self.measure_run, controls))
-            for name in map(GateCell.describe_cell, unclassified_cells):
-                gaps = [self.store.compute_gaps(name, seed, CONTROL_ROLES) for seed in seeds]
-                self.store.set_chaotic_steps(name, find_chaotic_steps(gaps))
+            classify_cells(self.store, cells, self.first_seed)
             list(pool.map(self.measure_run, self.list_judged_runs(cells)))
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python -m bench.accuracy.gate", description=__doc__)
-    parser.add_argument("--output", type=Path, default=Path("build/accuracy"), help="keeps the datasets")
+    parser = make_parser("bench/accuracy.sh", __doc__)
     parser.add_argument("--results", type=Path, default=Path("build/accuracy/gate"), help="keeps the scores")
     parser.add_argument("--graphs", type=Path, help="real graphs: NAME.npz with the NumPy layout's arrays")
-    parser.add_argument("--build", type=Path, default=Path("build/release"), help="directory of the programs")
-    parser.add_argument("--cells", default="", help="regular expression for 'GRAPH SIZE MODEL'")
     parser.add_argument("--first-seed", type=int, default=0, help="of the jobs; also selects the graphs")
     parser.add_argument("--seeds", type=int, help="replaces each cell's seed count")
     parser.add_argument("--controls", choices=("all", "none"), help="replaces each cell's choice")
@@ -175,6 +215,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--settings", type=json.loads, default={}, help="JSON that changes the judged jobs")
     parser.add_argument("--concurrent-jobs", type=int, default=2, help="each has one thread per block")
     parser.add_argument("--memory-gib", type=int, default=16, help="for all concurrent jobs")
+    parser.add_argument(
+        "--shard",
+        type=int,
+        nargs=2,
+        default=(0, 1),
+        metavar=("INDEX", "COUNT"),
+        help="run a share of the seeds; concatenate the files runs.jsonl for --summary",
+    )
     parser.add_argument("--summary", action="store_true", help="only judge the stored scores")
     return parser.parse_args()
 
@@ -196,9 +244,11 @@ def main() -> int:
         runner = CapturingRunner(arguments.build, arguments.output, arguments.graphs)
         settings = APPROXIMATE_SETTINGS | arguments.settings
         memory = MemoryBudget(arguments.memory_gib * 2**30)
-        Gate(runner, store, arguments.first_seed, settings, arguments.concurrent_jobs, memory).measure_cells(
-            cells
+        gate = Gate(
+            runner, store, arguments.first_seed, settings, arguments.concurrent_jobs, memory, *arguments.shard
         )
+        gate.measure_cells(cells)
+    classify_cells(store, cells, arguments.first_seed)
     results = [store.collect_cell(cell.describe_cell()) for cell in cells]
     failures = list_failures(results)
     print(

@@ -2,21 +2,24 @@
 
 from dataclasses import dataclass
 
-from bench.accuracy.cells import MAIN_JOB, Settings
+from bench.accuracy.runner import Settings
 
 SMALL, MEDIUM, LARGE = 100_000, 250_000, 1_000_000
+MAIN_JOB: Settings = {"hidden": 32, "dropout": 0.1}
 NARROW: Settings = {"hidden": 32}
 LAB_MODEL: Settings = {"hidden": 256, "dropout": 0.1}
 NORMALIZED: Settings = {"hidden": 32, "layers": 5, "residual": True, "layer_norm": True, "dropout": 0.1}
 DEEP_GCN: Settings = {"hidden": 32, "layers": 16, "model": "gcn", "residual": True, "layer_norm": True}
 PRE_NORM_GCN: Settings = {"hidden": 32, "layers": 16, "model": "gcn", "pre_norm": True}
+LAYER_NORM: Settings = {"hidden": 32, "layer_norm": True}
 GAT: Settings = {"hidden": 32, "model": "gat", "heads": 2}
 GIN: Settings = {"hidden": 32, "model": "gin"}
 CAPTURED: Settings = {"layer": "gatv2"}
 WHITENED: Settings = {"hidden": 32, "optimizer": "whitened"}
 UNSCALED: Settings = {"hidden": 32, "standardize": "off"}
 PLATEAU: Settings = {"hidden": 16, "steps": 600}
-FORECAST: Settings = {"hidden": 32, "layers": 2, "steps": 300, "evaluation_interval": 100}
+# A scheduled evaluation has other test windows than a result, so a forecast has no earlier last step.
+FORECAST: Settings = {"hidden": 32, "layers": 2, "steps": 300, "evaluation_interval": 300}
 FORECAST |= {"batch_size": 1, "evaluation_windows": 8}
 
 
@@ -46,48 +49,32 @@ class GateCell:
         return self.node_count * (1_300 + 20 * value_count + 1_500 * self.kind.endswith("links"))
 
 
-# The most informative cells are first.
+# The most informative cells are first. Those below LARGE are exact by default, and show whether they must be.
 GATE_CELLS = [
-    GateCell("road", LARGE, "main", MAIN_JOB, 3),
-    GateCell("faint-direction", LARGE, "sage", NARROW, 3),
-    GateCell("plateau", LARGE, "sage", PLATEAU, 3, has_controls=True),
-    GateCell("proximity-links", LARGE, "sage", NARROW, 1),
-    GateCell("faint-column", LARGE, "unscaled", UNSCALED, 2),
-    GateCell("outliers", LARGE, "unscaled", UNSCALED, 2),
-    GateCell("road", LARGE, "whitened", WHITENED, 2),
-    GateCell("skewed-targets", LARGE, "sage", NARROW, 2),
-    GateCell("rare-tags", LARGE, "sage", NARROW, 2),
-    GateCell("paris", LARGE, "normalized", NORMALIZED, 1),
-    GateCell("distant-signal", LARGE, "gat", GAT, 1),
-    GateCell("road-wide", LARGE, "lab", {**LAB_MODEL, "steps": 200}, 1),
-    GateCell("power-law", LARGE, "main", MAIN_JOB, 2),
-    GateCell("heterophily", LARGE, "gcn-16", {**DEEP_GCN, "steps": 200}, 1),
-    GateCell("heterophily", LARGE, "captured", CAPTURED, 1),
-    GateCell("road-series", LARGE, "sage", FORECAST, 1),
-    GateCell("outliers", LARGE, "normalized", NORMALIZED, 1),
-    GateCell("road-edges", LARGE, "sage", NARROW, 1),
-    GateCell("heterophily", LARGE, "gin", GIN, 1),
-    GateCell("distant-signal", LARGE, "dropout", {**NARROW, "dropout": 0.5}, 2),
-    GateCell("road", LARGE, "main-256-blocks", MAIN_JOB, 1, block_count=256),
+    GateCell("road", LARGE, "main", MAIN_JOB, 5),
+    GateCell("road", LARGE, "whitened", WHITENED, 3),
+    GateCell("road", LARGE, "main-256-blocks", MAIN_JOB, 2, block_count=256),
+    GateCell("power-law", LARGE, "main", MAIN_JOB, 3),
+    GateCell("distant-signal", LARGE, "dropout", {**NARROW, "dropout": 0.5}, 3),
+    GateCell("proximity-links", LARGE, "sage", NARROW, 3),
+    GateCell("road-series", LARGE, "sage", FORECAST, 2),
+    GateCell("outliers", LARGE, "normalized", NORMALIZED, 2),
+    GateCell("distant-signal", LARGE, "gat", GAT, 2),
+    GateCell("road-wide", LARGE, "lab", {**LAB_MODEL, "steps": 300}, 3),
+    GateCell("heterophily", LARGE, "gcn-16", {**DEEP_GCN, "steps": 300}, 2),
+    GateCell("heterophily", LARGE, "captured", CAPTURED, 2),
+    GateCell("faint-direction", LARGE, "sage", NARROW, 10, has_controls=True),
+    GateCell("faint-column", LARGE, "unscaled", UNSCALED, 10, has_controls=True),
+    GateCell("plateau", LARGE, "sage", PLATEAU, 10, has_controls=True),
+    GateCell("outliers", LARGE, "unscaled", UNSCALED, 10, has_controls=True),
+    GateCell("skewed-targets", LARGE, "sage", NARROW, 10, has_controls=True),
+    GateCell("rare-tags", LARGE, "sage", NARROW, 10, has_controls=True),
+    GateCell("heterophily", LARGE, "gin", GIN, 10, has_controls=True),
+    GateCell("road-edges", LARGE, "sage", NARROW, 10, has_controls=True),
+    GateCell("paris", LARGE, "layer-norm", LAYER_NORM, 10, has_controls=True),
+    GateCell("paris", SMALL, "layer-norm", LAYER_NORM, 10, True, 16),
+    GateCell("faint-direction", MEDIUM, "sage", NARROW, 10, has_controls=True),
+    GateCell("outliers", MEDIUM, "gcn-16-pre-norm", PRE_NORM_GCN, 1),
     GateCell("road", MEDIUM, "main", MAIN_JOB, 3),
-    GateCell("faint-direction", MEDIUM, "sage", NARROW, 3, has_controls=True),
-    GateCell("faint-column", MEDIUM, "unscaled", UNSCALED, 3),
-    GateCell("outliers", MEDIUM, "sage", NARROW, 3),
-    GateCell("power-law", MEDIUM, "gcn-16-pre-norm", PRE_NORM_GCN, 1),
-    GateCell("power-law", MEDIUM, "gat", GAT, 2),
-    GateCell("distant-signal", MEDIUM, "whitened", WHITENED, 3),
-    GateCell("skewed-targets", MEDIUM, "whitened", WHITENED, 3),
-    GateCell("minesweeper", MEDIUM, "normalized", NORMALIZED, 2),
-    GateCell("road-wide", SMALL, "lab", LAB_MODEL, 1, block_count=16),
-    GateCell("paris", SMALL, "layer-norm", {**NARROW, "layer_norm": True}, 3, True, 16),
-    GateCell("tolokers", SMALL, "main", MAIN_JOB, 2, block_count=16),
-    GateCell("proximity-links", SMALL, "sage", {**NARROW, "steps": 200}, 3, True, 8),
-    GateCell("road-links", SMALL, "sage", {**NARROW, "steps": 200}, 1, block_count=8),
-    GateCell("road", SMALL, "main", MAIN_JOB, 5, block_count=16),
-    GateCell("road-series", SMALL, "sage", {**FORECAST, "batch_size": 4}, 2, block_count=16),
-    GateCell("distant-signal", SMALL, "captured", CAPTURED, 2, block_count=16),
-    GateCell("plateau", SMALL, "sage", PLATEAU, 3, True, 16),
-    GateCell("power-law", SMALL, "sage", NARROW, 3, True, 16),
-    GateCell("outliers", SMALL, "unscaled", UNSCALED, 3, True, 16),
-    GateCell("skewed-targets", SMALL, "sage", NARROW, 3, True, 16),
+    GateCell("road", SMALL, "main", MAIN_JOB, 3, block_count=16),
 ]

@@ -3,7 +3,7 @@
 import json
 import statistics
 import threading
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
 from bench.accuracy.controls import (
@@ -29,6 +29,8 @@ class RunRecord:
     scores: list[tuple[int, str, float]]
     boundary_bytes: int
     step_cpu_seconds: float
+    # Those of a job's last and averaged weights, of which it exports the better ones. They are not judged.
+    candidate_scores: dict[str, list[tuple[int, str, float]]] = field(default_factory=dict)
 
 
 class RecordStore:

@@ -1,4 +1,4 @@
-"""Writes synthetic graphs that stress stale exchange in different ways, in the NumPy layout.
+"""Writes synthetic graphs with different structures and cuts, in the NumPy layout.
 
 Each graph has a partition.npy with the assignment that it is meant to be trained under.
 """

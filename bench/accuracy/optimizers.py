@@ -5,33 +5,22 @@ misses a limit.
 """
 
 import math
+import re
 import statistics
 import sys
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
+from pathlib import Path
 
-from bench.accuracy.__main__ import make_parser, select_cells
-from bench.accuracy.cells import EXCHANGE_SETTINGS, Cell, Settings, list_cells
 from bench.accuracy.datasets import PreparedGraph
-from bench.accuracy.feature_graphs import FEATURE_GENERATORS
-from bench.accuracy.held_out_graphs import HELD_OUT_GENERATORS
+from bench.accuracy.optimizer_cells import Cell, list_optimizer_cells
+from bench.accuracy.options import make_parser
 from bench.accuracy.runner import Job, Outcome, Runner, map_on_cores
-from bench.accuracy.sensor_graphs import SENSOR_GENERATORS
-from bench.accuracy.task_graphs import TASK_GENERATORS
 
 MAX_GAP_TO_ADAM = 0.5
 MAX_GAP_TO_SYNCHRONOUS = 1.0
 # Adam's best model is chosen at its default interval, and its steps are counted at a finer one.
 ADAM_SELECTION_INTERVAL = 25
 ADAM_EVALUATION_INTERVAL = 5
-OPTIMIZER_SETTINGS = frozenset({"optimizer", "learning_rate", "steps"})
-HELD_OUT_MODELS: tuple[Settings, ...] = ({}, {"hidden": 32, "dropout": 0.3}, {"hidden": 32, "layers": 2})
-MODEL_GRAPHS = ("road-small", "purchases", "supply-tiers", "cora", "sensors-alarms")
-MODELS: tuple[Settings, ...] = (
-    {"model": "gcn"},
-    {"model": "gat", "heads": 4},
-    {"model": "gin"},
-    {"layers": 4, "layer_norm": True, "residual": True},
-)
 
 
 @dataclass(frozen=True)
@@ -45,30 +34,24 @@ class Comparison:
     step_count: float
 
 
-def omit_settings(settings: Settings, names: frozenset[str]) -> Settings:
-    return {name: value for name, value in settings.items() if name not in names}
-
-
-def list_optimizer_cells() -> list[Cell]:
-    cells = [Cell("held-out", graph, model) for model in HELD_OUT_MODELS for graph in HELD_OUT_GENERATORS]
-    cells += [Cell("features", graph) for graph in SENSOR_GENERATORS | FEATURE_GENERATORS | TASK_GENERATORS]
-    cells += [Cell("models", graph, {"hidden": 32, **model}) for model in MODELS for graph in MODEL_GRAPHS]
-    for cell in list_cells():
-        default_cell = replace(cell, settings=omit_settings(cell.settings, OPTIMIZER_SETTINGS))
-        if cell.section in ("defaults", "axes", "combinations") and default_cell not in cells:
-            cells.append(default_cell)
-    return cells
+def select_cells(runner: Runner, pattern: str) -> list[Cell]:
+    """Prepares the graphs of the cells that match `pattern`, and returns the cells whose graph exists."""
+    cells = [cell for cell in list_optimizer_cells() if re.search(pattern, cell.describe_cell())]
+    for name in dict.fromkeys(cell.graph for cell in cells):
+        if not runner.prepare_graph(name):
+            print(f"Skipping graph {name}, which is not in --graphs.", file=sys.stderr)
+    return [cell for cell in cells if cell.graph in runner.graphs]
 
 
 def list_jobs(runner: Runner, cell: Cell, seed: int) -> list[Job]:
     """Returns synchronous Adam, the synchronous whitened job, and the cell's own whitened job."""
     settings = {**cell.settings, "seed": seed}
-    synchronous = {**omit_settings(settings, EXCHANGE_SETTINGS), "staleness": 0}
+    synchronous = {**settings, "staleness": 0}
     worker_count = cell.worker_count or runner.graphs[cell.graph].partition_count
     return [
         Job(cell.graph, 1, {**synchronous, "evaluation_interval": ADAM_EVALUATION_INTERVAL}),
         Job(cell.graph, 1, {**synchronous, "optimizer": "whitened"}),
-        Job(cell.graph, worker_count, {**settings, "optimizer": "whitened"}, cell.moves),
+        Job(cell.graph, worker_count, {**settings, "optimizer": "whitened"}),
     ]
 
 
@@ -110,10 +93,13 @@ def report_cell(cell: Cell, runs: list[Comparison]) -> bool:
 
 def main() -> int:
     parser = make_parser("python -m bench.accuracy.optimizers", __doc__)
+    parser.add_argument(
+        "--graphs", type=Path, help="external graphs: NAME/ in the NumPy layout, with partition.npy"
+    )
     parser.add_argument("--seeds", type=int, default=3, help="runs of each cell")
     arguments = parser.parse_args()
     runner = Runner(arguments.build, arguments.output, arguments.graphs, adds_test_split=True)
-    cells = select_cells(runner, list_optimizer_cells(), arguments.cells)
+    cells = select_cells(runner, arguments.cells)
     seeds = range(arguments.seeds)
     results = list(
         map_on_cores(lambda cell: [compare_optimizers(runner, cell, seed) for seed in seeds], cells)

@@ -31,15 +31,15 @@ def draw_scores(
     )
 
 
-def generate_gaussian_weights(random: np.random.Generator, node_count: int = NODE_COUNT) -> Graph:
+def generate_gaussian_weights(random: np.random.Generator) -> Graph:
     """Edge weights from a Gaussian kernel, whose sums per node span over 30 orders of magnitude."""
-    sources = link_nearby_nodes(random, node_count, DEGREE)
-    distances = random.lognormal(0.3, 0.6, (node_count, 1)).clip(max=8.5) + random.random(sources.shape)
+    sources = link_nearby_nodes(random, NODE_COUNT, DEGREE)
+    distances = random.lognormal(0.3, 0.6, (NODE_COUNT, 1)).clip(max=8.5) + random.random(sources.shape)
     weights = np.exp(-(distances**2))
-    features = random.standard_normal((node_count, 16))
+    features = random.standard_normal((NODE_COUNT, 16))
     labels = draw_scores(random, features, sources, weights).argmax(axis=1)
     return replace(
-        make_ring_graph(random, sources, features, labels, node_count), edge_weights=weights.ravel()
+        make_ring_graph(random, sources, features, labels, NODE_COUNT), edge_weights=weights.ravel()
     )
 
 
@@ -86,13 +86,13 @@ def generate_uncentered_columns(random: np.random.Generator) -> Graph:
     return make_ring_graph(random, sources, features, targets.astype(np.float32), NODE_COUNT)
 
 
-def generate_rare_labels(random: np.random.Generator, node_count: int = NODE_COUNT) -> Graph:
+def generate_rare_labels(random: np.random.Generator) -> Graph:
     """Count features, and labels that 3% of the nodes have. F1 shows whether those are found."""
-    sources = link_nearby_nodes(random, node_count, DEGREE)
-    counts = random.poisson(random.uniform(0.5, 4, 24), (node_count, 24)).astype(np.float64)
+    sources = link_nearby_nodes(random, NODE_COUNT, DEGREE)
+    counts = random.poisson(random.uniform(0.5, 4, 24), (NODE_COUNT, 24)).astype(np.float64)
     scores = draw_scores(random, counts, sources)
     labels = (scores > np.quantile(scores, 0.97, axis=0)).astype(np.int64)
-    return make_ring_graph(random, sources, counts, labels, node_count)
+    return make_ring_graph(random, sources, counts, labels, NODE_COUNT)
 
 
 def generate_uncentered_tree(random: np.random.Generator) -> Graph:

@@ -11,9 +11,9 @@ from dataclasses import astuple, dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
-from bench.accuracy.cells import Moves, Settings
 from bench.accuracy.datasets import DatasetStore, PreparedGraph, run_command
 
+Settings = dict[str, int | float | bool | str]
 # The output of training_accuracy.
 Outcome = dict[str, Any]
 Task = TypeVar("Task")
@@ -25,7 +25,6 @@ class Job:
     graph: str
     worker_count: int
     settings: Settings
-    moves: Moves = ()
     # "masks" or "weights" changes what should not matter: the dropout masks, or the initial weights by 0.1%.
     control: str = ""
 
@@ -57,9 +56,15 @@ class Runner:
         return graph is not None
 
     def make_flags(self, job: Job) -> list[object]:
-        moves = [argument for move in job.moves for argument in ("--move", *move)]
         control = ["--control", job.control] if job.control else []
-        return ["--workers", job.worker_count, "--config", json.dumps(job.settings), *moves, *control]
+        return [
+            "--workers",
+            job.worker_count,
+            "--config",
+            json.dumps(job.settings),
+            *control,
+            "--evaluate-unaveraged",
+        ]
 
     def run_job(self, job: Job) -> Outcome:
         key = json.dumps(astuple(job), sort_keys=True)

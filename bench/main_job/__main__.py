@@ -27,7 +27,7 @@ HALOGRAPH_VARIANTS = {
     "main": [],
     "synchronous": ["--staleness", "0", "--precision", "fp32"],
     "no-checkpoints": [],
-    "no-guard": ["--guard", "off"],
+    "background": ["--exchange", "background"],
     "corrected": ["--exchange", "corrected"],
 }
 GLOO_VARIANTS = {"gloo-synchronous": [], "gloo-pipelined": ["--pipelined"]}

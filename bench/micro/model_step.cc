@@ -118,7 +118,7 @@ void run_benchmark(const BenchmarkOptions& options) {
     boundary.start_step(step);
     loss =
         model->compute_gradient(weights, step, {boundary, options.is_fresh ? nullptr : &boundary}, gradient);
-    optimizer->apply_update({gradient}, 1, state, weights);
+    optimizer->apply_update({gradient}, state, weights);
     boundary.finish_pass("rest");
     step_seconds.push_back(get_seconds() - start);
     step_cpu_seconds.push_back(get_cpu_seconds() - cpu_start);

@@ -1,13 +1,12 @@
 // Runs one job on the real trainer, with one thread per partition, and prints its outcome as a JSON line.
-// bench/accuracy.sh calls it for every cell of the accuracy matrix. Bytes and times cover the
-// steps after the last move.
+// bench/accuracy.sh calls it for every cell of the accuracy matrix.
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <ctime>
 #include <iostream>
-#include <limits>
+#include <map>
 #include <mutex>
 #include <nlohmann/json.hpp>
 
@@ -21,6 +20,7 @@
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
 #include "model/adam.h"
+#include "model/automatic_modes.h"
 #include "model/export.h"
 #include "model/metrics.h"
 #include "model/model.h"
@@ -29,6 +29,7 @@
 #include "training/model_state.h"
 #include "training/step_record_json.h"
 #include "training/trainer.h"
+#include "training/weight_update.h"
 
 namespace halograph {
 namespace {
@@ -56,46 +57,59 @@ struct StepTimes {
 struct PartitionOutcome {
   proto::ModelState state;
   StepTimes times;
+  std::map<Step, Metrics> unaveraged_metrics;
 };
 
 struct JobOutcome {
   proto::ModelState state;
+  std::map<Step, Metrics> unaveraged_metrics;
   TrafficCounts sent_bytes = {};
   double step_cpu_seconds = 0;  // the sum of the partitions' medians
   double step_seconds_median = 0;
 };
 
-// One generation of a job. It ends after options.config.steps updates or at `end_step`.
-struct GenerationPlan {
+struct JobPlan {
   TrainerOptions options;
   Bytes model_state;
-  Step end_step = 0;
+  bool evaluates_unaveraged_weights = false;
 };
 
-PartitionOutcome run_trainer(const GenerationPlan& plan, const DatasetInfo& dataset,
-                             std::vector<ShardData> shards, Transport& transport, ThreadPool& pool) {
+PartitionOutcome run_trainer(const JobPlan& plan, const DatasetInfo& dataset, std::vector<ShardData> shards,
+                             Transport& transport, ThreadPool& pool) {
   const auto trainer = make_trainer(plan.options, dataset, std::move(shards), transport, pool);
   trainer->start_generation(transport, 1, plan.model_state, {});
   StepTimes times;
-  while (!trainer->is_finished() && trainer->get_model_state().step() < plan.end_step) {
-    times.measure_step(
-        [&] { trainer->run_step({.checkpoint = trainer->get_model_state().step() + 1 == plan.end_step}); });
+  const ModelSpec spec = make_model_spec(plan.options.config, dataset);
+  const auto read_state = [&] { return parse_model_state(spec, trainer->serialize_model_state()); };
+  std::map<Step, std::vector<float>> unaveraged_weights;
+  while (!trainer->is_finished()) {
+    times.measure_step([&] { trainer->run_step({}); });
+    if (plan.evaluates_unaveraged_weights && averages_approximate_weights(spec.config) &&
+        trainer->get_model_state().step() % spec.config.evaluation_interval == 0) {
+      const proto::ModelState state = read_state();
+      if (const auto& weights = state.training_weights(); !weights.empty()) {
+        unaveraged_weights[state.step()] = {weights.begin(), weights.end()};
+      }
+    }
   }
-  if (trainer->is_finished()) {
+  trainer->compute_results();
+  PartitionOutcome outcome = {read_state(), std::move(times)};
+  int64_t generation = 1;
+  for (const auto& [step, weights] : unaveraged_weights) {
+    trainer->start_generation(transport, ++generation, make_initial_model_state(spec, weights), {});
     trainer->compute_results();
-  } else {
-    trainer->take_snapshot();  // Receives the frames in flight.
+    const auto& metrics = trainer->get_model_state().final_metrics();
+    outcome.unaveraged_metrics[step] = {metrics.begin(), metrics.end()};
   }
-  proto::ModelState state;
-  state.ParseFromString(trainer->serialize_model_state());
-  return {std::move(state), std::move(times)};
+  return outcome;
 }
 
 // Its accuracy shows how much the task depends on cut edges, and its step time is that of the kernels alone.
-PartitionOutcome run_without_exchange(const GenerationPlan& plan, const DatasetInfo& dataset,
+PartitionOutcome run_without_exchange(const JobPlan& plan, const DatasetInfo& dataset,
                                       std::vector<ShardData> shards, Transport& transport, ThreadPool& pool) {
   const TrainerOptions& options = plan.options;
-  const ModelSpec spec = make_model_spec(options.config, dataset);
+  ModelSpec spec = make_model_spec(options.config, dataset);
+  spec.config.exchange = "background";
   BlockRouter router(transport);
   Partition partition = build_partition(spec.config, dataset, options.partition_map, std::move(shards.at(0)),
                                         router.get_collective(), pool);
@@ -110,7 +124,7 @@ PartitionOutcome run_without_exchange(const GenerationPlan& plan, const DatasetI
     outcome.times.measure_step([&] {
       model->compute_gradient(parameters.weights, step, {boundary, &boundary}, gradient);
       all_reduce(transport, gradient, TrafficClass::kAllReduce);
-      optimizer->apply_update({gradient}, 1, parameters.optimizer, parameters.weights);
+      optimizer->apply_update({gradient}, parameters.optimizer, parameters.weights);
     });
   }
   std::vector<double> sums = model->evaluate_nodes(parameters.weights, boundary, nullptr);
@@ -120,7 +134,7 @@ PartitionOutcome run_without_exchange(const GenerationPlan& plan, const DatasetI
   return outcome;
 }
 
-JobOutcome run_generation(const Dataset& dataset, const GenerationPlan& plan, bool ignores_cut_edges) {
+JobOutcome run_job(const Dataset& dataset, const JobPlan& plan, bool ignores_cut_edges) {
   const TrainerOptions& options = plan.options;
   JobOutcome outcome;
   std::mutex mutex;
@@ -131,7 +145,7 @@ JobOutcome run_generation(const Dataset& dataset, const GenerationPlan& plan, bo
     for (ShardData& block : shards) {
       block.series = dataset.open_series(block.shards);
     }
-    auto [state, times] = (ignores_cut_edges ? run_without_exchange : run_trainer)(
+    auto [state, times, unaveraged_metrics] = (ignores_cut_edges ? run_without_exchange : run_trainer)(
         plan, dataset.get_info(), std::move(shards), transport, pool);
 
     const std::scoped_lock lock(mutex);
@@ -140,6 +154,7 @@ JobOutcome run_generation(const Dataset& dataset, const GenerationPlan& plan, bo
     outcome.step_cpu_seconds += compute_median(times.cpu_seconds);
     outcome.step_seconds_median = compute_median(times.wall_seconds);
     outcome.state = std::move(state);
+    outcome.unaveraged_metrics = std::move(unaveraged_metrics);
   });
   return outcome;
 }
@@ -155,27 +170,24 @@ void apply_control(const std::string& control, JobConfig& config, std::span<floa
   config.seed += control == "masks" ? kMaskSeedOffset : 0;
 }
 
-nlohmann::json describe_outcome(const JobOutcome& outcome) {
+nlohmann::json describe_outcome(const ModelSpec& spec, const JobOutcome& outcome) {
   const auto get_bytes = [&](TrafficClass traffic) {
     return outcome.sent_bytes[static_cast<size_t>(traffic)];
   };
   nlohmann::json description = {
       {"metrics", Metrics(outcome.state.final_metrics().begin(), outcome.state.final_metrics().end())},
       {"fresh_step_count", std::ranges::count_if(outcome.state.history(), &proto::StepRecord::is_fresh)},
-      {"damped_step_count",
-       std::ranges::count_if(outcome.state.history(), &proto::StepRecord::rate_reduction)},
       {"boundary_bytes", get_bytes(TrafficClass::kBoundary)},
       {"evaluation_bytes", get_bytes(TrafficClass::kEvaluation)},
       {"step_cpu_seconds", outcome.step_cpu_seconds},
-      {"step_seconds_median", outcome.step_seconds_median},
-      {"guard_decisions", nlohmann::json::array()}};
+      {"step_seconds_median", outcome.step_seconds_median}};
+  const SelectionMetric selection = get_selection_metric(spec);
+  description["selection"] = {{"metric", selection.key}, {"is_higher_better", selection.is_higher_better}};
+  description["unaveraged_metrics"] = outcome.unaveraged_metrics;
   for (const proto::StepRecord& record : outcome.state.history()) {
     description["losses"].push_back(static_cast<float>(record.loss()));
     if (record.has_correction()) {
       description["corrections"].push_back(nlohmann::json(format_correction_statistics(record.correction())));
-    }
-    if (!record.guard_decision().empty()) {
-      description["guard_decisions"].push_back({record.step(), record.guard_decision()});
     }
     if (!record.metrics().empty()) {
       description["evaluations"].push_back(
@@ -199,7 +211,7 @@ int main(int argument_count, char** arguments) {
   std::string weights_path;
   std::string control;
   bool ignores_cut_edges = false;
-  std::vector<int64_t> moves;  // pairs of a step and a partition count
+  JobPlan plan;
   CLI::App application("Trains one job in this process and prints its metrics as JSON.");
   application.add_option("dataset", location, "A prepared dataset")->required();
   application.add_option("--workers", partition_count, "Number of partitions")->required();
@@ -210,36 +222,25 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::IsMember({"masks", "weights"}));
   application.add_flag("--ignore-cut-edges", ignores_cut_edges,
                        "Use zeros for the halo rows of the hidden layers");
-  application
-      .add_option("--move", moves,
-                  "After STEP updates, continue on WORKERS partitions with rebuilt caches; repeatable")
-      ->type_size(2)
-      ->type_name("STEP WORKERS");
+  application.add_flag("--evaluate-unaveraged", plan.evaluates_unaveraged_weights,
+                       "If the history describes averaged weights, also evaluate the last ones of its steps");
   CLI11_PARSE(application, argument_count, arguments);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("training_accuracy"));
   try {
     const auto dataset = open_dataset(location);
     nlohmann::json settings = {{"rebalance", false}};
     settings.update(nlohmann::json::parse(config));
-    GenerationPlan plan = {{resolve_job_config(parse_job_config(settings), 1)}};
+    plan.options.config = resolve_job_config(parse_job_config(settings), 1);
+    const ModelSpec spec = make_model_spec(plan.options.config, dataset->get_info());
+    plan.options.config = resolve_automatic_modes(spec);
     if (!weights_path.empty() || !control.empty()) {
-      const ModelSpec spec = make_model_spec(plan.options.config, dataset->get_info());
-      plan.options.config = spec.config;
       std::vector<float> weights = weights_path.empty() ? make_initial_weights(spec)
                                                         : decode_safetensors(spec, read_file(weights_path));
       apply_control(control, plan.options.config, weights);
       plan.model_state = make_initial_model_state(spec, weights);
     }
-    moves.insert(moves.begin(), partition_count);
-    moves.push_back(std::numeric_limits<Step>::max());
-    JobOutcome outcome;
-    for (size_t index = 0; index + 1 < moves.size(); index += 2) {
-      plan.options.partition_map = compute_partition_map(*dataset, moves[index]);
-      plan.end_step = moves[index + 1];
-      outcome = run_generation(*dataset, plan, ignores_cut_edges);
-      plan.model_state = serialize_message(outcome.state);
-    }
-    std::cout << describe_outcome(outcome) << '\n';
+    plan.options.partition_map = compute_partition_map(*dataset, partition_count);
+    std::cout << describe_outcome(spec, run_job(*dataset, plan, ignores_cut_edges)) << '\n';
   } catch (const std::exception& error) {
     std::cerr << error.what() << '\n';
     return 1;

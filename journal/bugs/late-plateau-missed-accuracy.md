@@ -6,7 +6,7 @@
 
 **Cause.** Any deviation shifts the step that leaves a plateau, and can change the minimum. The reference does the same on another worker count, so only its own bits are safe. The start cannot see a later plateau, and [reacting once it shows](plateau-after-early-end.md) is too late.
 
-**Fix.** Stale steps are now [speculative](../../docs/design/exchange.md#the-speculative-period) for two start lengths. The job keeps the state from before them, and repeats them with fresh rows if its loss levels off or spikes, or if it ends among them. So a default job of fewer than 384 steps returns the bits of its reference, and so does one that reaches a plateau by about step 320.
+**Fix.** Stale steps are now speculative for two start lengths. The job keeps the state from before them, and repeats them with fresh rows if its loss levels off or spikes, or if it ends among them. So a default job of fewer than 384 steps returns the bits of its reference, and so does one that reaches a plateau by about step 320.
 
 A slow job can branch without ever levelling off: one whose loss fell by 16, 15, 13, 12, 6, 5, 5 and 4% per 32 steps ended 9.1 behind. Such jobs differ from the main job at the end of the start, so the evidence there is stricter too:
 
@@ -28,7 +28,7 @@ With new seeds on those four graphs and on five others, 238 of 320 jobs used sta
 - *Keeping a short job synchronous from the outset,* which would be faster, and *spreading the repeated passes over the remaining steps.* Both make the weights depend on `--steps`, so an extension would differ from a longer job. Neither was built.
 - *A rollback when the loss accelerates again.* In the recorded runs, the miss began before the job's own acceleration.
 
-**Cost.** The main job has the same digest and time as before. With 300 steps instead of 400, it takes 47 s instead of 29, which is more than the 31 to 38 s of `--staleness 0`. A rollback is one step of up to 256 passes, which a fault restarts. Fewer jobs become stale; [the guide](../../docs/guide/accuracy.md#the-matrix) counts them. The model state is 12 bytes per weight larger during the period, and a job that may enter it reserves 106 more.
+**Cost.** The main job has the same digest and time as before. With 300 steps instead of 400, it takes 47 s instead of 29, which is more than the 31 to 38 s of `--staleness 0`. A rollback is one step of up to 256 passes, which a fault restarts. Fewer jobs become stale; the guide counts them. The model state is 12 bytes per weight larger during the period, and a job that may enter it reserves 106 more.
 
 **A plateau after the period** was still not covered by that. It needs a loss that falls by 25% per quarter at the end of the start and keeps falling for two more start lengths. `plateau-after-speculation` has that, with two more easy bits of a tiny scale. Five of its 20 jobs in the matrix missed by 1.0 to 1.6 on the plateau, and among 72 wider jobs on two such graphs, the only one that kept its stale rows left its plateau late and was 40 points behind at step 1,220.
 

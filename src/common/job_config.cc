@@ -4,7 +4,6 @@
 #include <nlohmann/json.hpp>
 
 #include "common/error.h"
-#include "common/exchange_scheme.h"
 
 namespace halograph {
 namespace {
@@ -70,7 +69,10 @@ void read_field(const JobConfigField& field, const nlohmann::json& value, Number
 }
 
 void validate_combination(const JobConfig& config) {
-  validate_exchange_settings(config);
+  if (const int64_t bits = config.wire_bits;
+      bits != 0 && bits != 4 && bits != 8 && bits != 16 && bits != 32) {
+    throw_error(ErrorCode::kInvalidArgument, "wire_bits is {}, expected 4, 8, 16 or 32", bits);
+  }
   if ((config.model == kProgramModel) == config.program.empty()) {
     throw_error(ErrorCode::kInvalidArgument,
                 "model is {}, but the settings have {} program of a captured model", config.model,
@@ -208,13 +210,12 @@ std::span<const JobConfigField> get_job_config_fields() {
            "Windows per split in an evaluation; auto is 32 to 512, and all test windows at the end", 0, 1e9}),
       {"forecast_times", &Config::forecast_times,
        "The times to forecast from, with 0 steps; predict --times sets it"},
-      // corrected sends several times fewer bytes than exact, with any model. auto does not select it,
-      // because the accuracy matrix has not run with it. Select it for a large graph
-      // (journal/corrected-exchange.md).
+      // background never waits for a row, which suits long links. auto does not select it, because its rows
+      // are biased. Select it if compare shows no loss on your graph (journal/corrected-exchange.md).
       {"exchange",
        &Config::exchange,
-       "How halo rows travel: in fp32, as corrections of cached rows, or a step late; auto lets the guard "
-       "choose",
+       "How halo rows travel: in fp32, as corrections of cached rows, or a step late; auto is corrected for "
+       "a large job, and otherwise exact",
        0,
        0,
        {"auto", "exact", "corrected", "background"}},
@@ -222,30 +223,27 @@ std::span<const JobConfigField> get_job_config_fields() {
        "Error bound of a corrected embedding, relative to the spread of the rows", 1e-4, 1},
       {"staleness", &Config::staleness, "Largest age of a halo row in steps; 0 is synchronous training", 0,
        64},
-      // 4 halves the bytes of stale rows. It is not the default, because the accuracy matrix has only one
-      // cell with it. Select it when the network limits the steps (journal/default-rounding.md).
+      // 4 halves the bytes of background rows. It is not the default, because its accuracy was measured on
+      // one job only. Select it when the network limits the steps (journal/default-rounding.md).
       make_zero_automatic(
           {"wire_bits", &Config::wire_bits,
            "Bits per value of background rows: 4, 8, 16 or 32; auto is 8, and 4 can cost accuracy", 0, 32}),
-      {"correction", &Config::correction, "Predict the drift of background rows"},
-      {"guard", &Config::guard,
-       "With exchange auto, use exact rows when staleness costs accuracy, and damp loss spikes"},
+      {"correction", &Config::correction, "Predict the drift of background rows; off selects that exchange"},
+      {"guard", &Config::guard, "With exchange auto, off selects background, which can cost accuracy"},
       make_automatic(
           {"synchronous_steps", &Config::synchronous_steps,
-           "First steps that run as synchronous training; auto is at least 128 with the guard, and "
-           "a number gives up the promise of accuracy",
+           "First steps with exact rows; with exchange auto, a number makes the others corrected in a job of "
+           "any size",
            0, kMaxSteps}),
       {"rebalance", &Config::rebalance, "Move work away from slow or lost workers"},
-      // Several blocks per worker keep the digest when the workers change. They are not the default, because
-      // their larger halo costs time and memory. Select them to compare runs (journal/blocks.md).
       make_zero_automatic(
           {"blocks", &Config::blocks,
            "Parts of the graph, with the same result on any number of workers up to this; auto "
-           "or 0 is one per worker",
+           "or 0 is up to 8 per worker in a large job, and otherwise one",
            0, 1000}),
       {"precision",
        &Config::precision,
-       "Arithmetic of training steps; auto, bf16 and int8 select int16 in stale steps where it is faster",
+       "Arithmetic of training steps; auto, bf16 and int8 are mixed for a large job, and otherwise fp32",
        0,
        0,
        {"auto", "fp32", "int16", "mixed", "bf16", "int8"}},
@@ -337,8 +335,7 @@ JobConfig replace_automatic_numbers(JobConfig config, const JobConfig& values) {
   return config;
 }
 
-// wire_bits applies to stale steps only, whose rows already have a larger error
-// (journal/reduced-defaults.md).
+// wire_bits applies to background rows only, whose age causes a larger error (journal/reduced-defaults.md).
 JobConfig resolve_job_config(JobConfig config, int cores_per_worker) {
   if (config.wire_bits == 0) {
     config.wire_bits = 8;

@@ -68,7 +68,7 @@ struct JobConfig {
   int64_t wire_bits = 0;
   bool correction = true;
   bool guard = true;
-  int64_t synchronous_steps = kAutomatic;  // stays automatic; the guard derives it from the optimizer
+  int64_t synchronous_steps = kAutomatic;  // stays automatic
   bool rebalance = true;
   std::string precision = "auto";
   int64_t threads = 0;
@@ -86,6 +86,11 @@ struct JobConfig {
 };
 
 inline bool is_captured(const JobConfig& config) { return config.model == kProgramModel; }
+
+// bf16 and int8 are the formats of earlier releases.
+inline bool is_automatic_precision(std::string_view precision) {
+  return precision == "auto" || precision == "bf16" || precision == "int8";
+}
 
 struct JobConfigField {
   // The key in JSON and TOML. The flag is "--" and the name with hyphens for underscores.

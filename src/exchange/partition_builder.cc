@@ -27,7 +27,7 @@ constexpr size_t kOwnersPerPhase = 16;
 // The order of the rows is that of the gradient's sums, and unstable training amplifies their rounding. Halo
 // rows are therefore ordered by the phases of the default bound in every job, so that fresh passes have the
 // bits of --staleness 0.
-uint32_t get_row_phase_count() { return get_phase_count(JobConfig{}); }
+uint32_t get_row_phase_count() { return static_cast<uint32_t>(JobConfig().staleness); }
 
 // The node IDs that one partition reads from another, by phase.
 using PhaseLists = NodeLists;

@@ -21,9 +21,7 @@ namespace halograph {
 
 // Whether the job has passes with the background refresh at all.
 inline bool has_stale_schedule(const JobConfig& config) {
-  const ExchangeScheme scheme = select_exchange_scheme(config);
-  return scheme == ExchangeScheme::kBackground ||
-         (scheme == ExchangeScheme::kGuarded && config.staleness >= kMinStaleBound);
+  return select_exchange_scheme(config) == ExchangeScheme::kBackground;
 }
 
 inline uint32_t get_phase_count(const JobConfig& config) {

@@ -14,8 +14,6 @@ namespace {
 constexpr double kFirstDecay = 0.9;
 constexpr float kEpsilon = 1e-8F;
 
-constexpr double kInitialWeightRange = 0.32;
-
 class Adam final : public Optimizer {
  public:
   Adam(const ModelSpec& spec, ThreadPool* pool)
@@ -26,17 +24,15 @@ class Adam final : public Optimizer {
   // The first updates move every weight by the learning rate, and so a unit's input by about the rate times
   // its fan-in.
   OptimizerTraits get_traits() const override {
-    return {.time_scale = kInitialWeightRange / config_.learning_rate,
-            .overshoots_initially = config_.learning_rate * max_fan_in_ > 1};
+    return {.overshoots_initially = config_.learning_rate * max_fan_in_ > 1};
   }
 
-  void apply_update(const ReducedSums& sums, double learning_rate_factor, OptimizerState& state,
-                    std::span<float> weights) const override {
+  void apply_update(const ReducedSums& sums, OptimizerState& state, std::span<float> weights) const override {
     const std::span<const float> gradient = sums.gradient;
     check_invariant(gradient.size() == weights.size() && state.first_moments.size() == weights.size() &&
                         state.second_moments.size() == weights.size(),
                     "the gradient and the moments are as long as the weights");
-    const double learning_rate = learning_rate_factor * get_learning_rate(config_, state.step_count);
+    const double learning_rate = get_learning_rate(config_, state.step_count);
     ++state.step_count;
     const auto step_size =
         static_cast<float>(learning_rate / get_bias_correction(kFirstDecay, state.step_count));

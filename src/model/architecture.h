@@ -91,11 +91,6 @@ struct Architecture {
   // Whether a layer reads its in-neighbors only through a sum of their rows, each multiplied by its edge's
   // weight and by a scale of the source. Hubs are then split; see partial_means.h.
   bool has_linear_aggregation = false;
-  // Whether the guard may end a job's synchronous start by default. Only layers that average their neighbors
-  // with fixed weights have no known miss (journal/bugs/layer-types-missed-accuracy.md).
-  bool tolerates_stale_rows = false;
-  // Whether it has passed the accuracy check with int16, so that the precision `auto` may select that.
-  bool tolerates_int16 = false;
   // That scale of each owned row. Null means 1.
   LargeVector<float> (*compute_source_scales)(CsrMatrix in_edges) = nullptr;
 };

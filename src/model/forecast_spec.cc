@@ -98,16 +98,14 @@ void read_program_shape(JobConfig& config, int64_t channel_count) {
 
 // Cached rows would belong to another window. The corrected exchange uses none, because each of its passes is
 // then a keyframe.
-void exclude_cached_rows(JobConfig& config) {
-  const ExchangeScheme scheme = select_exchange_scheme(config);
-  if (scheme == ExchangeScheme::kBackground) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "exchange={} with guard={} refreshes cached rows in the background, but each pass of a "
-                "forecasting job has another "
-                "window; set exchange to exact or corrected",
-                config.exchange, config.guard ? "on" : "off");
+void refuse_background_rows(const JobConfig& config) {
+  if (find_implied_exchange_scheme(config) == ExchangeScheme::kBackground) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "exchange={} with guard={} and correction={} refreshes cached rows in the background, but each "
+        "pass of a forecasting job has another window; set exchange to exact or corrected",
+        config.exchange, config.guard ? "on" : "off", config.correction ? "on" : "off");
   }
-  config.staleness = scheme == ExchangeScheme::kGuarded ? 0 : config.staleness;
 }
 
 void require_windows(const ModelSpec& spec, Split split, std::string_view split_name) {
@@ -200,7 +198,7 @@ void attach_series(ModelSpec& spec) {
                 config.horizon, kMaxWindowValueCount / channel_count, kMaxOutputCount / channel_count,
                 channel_count);
   }
-  exclude_cached_rows(config);
+  refuse_background_rows(config);
   spec.output_count = config.horizon * channel_count;
 }
 

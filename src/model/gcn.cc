@@ -87,8 +87,6 @@ const Architecture kGcnArchitecture = {.name = "gcn",
                                        .keys = kKeys,
                                        .edge_weights = EdgeWeightSupport::kNative,
                                        .has_linear_aggregation = true,
-                                       .tolerates_stale_rows = true,
-                                       .tolerates_int16 = true,
                                        .compute_source_scales = compute_source_scales};
 
 }  // namespace halograph

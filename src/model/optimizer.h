@@ -26,18 +26,14 @@ struct ReducedSums {
   double loss = 0;
 };
 
-// What the accuracy policy needs to know about an update rule.
+// What the trainer needs to know about an update rule.
 struct OptimizerTraits {
-  // The model is a running average of the weights with at most this rate, also without the guard.
+  // The model is a running average of the weights with at most this rate.
   double averaging_rate = 1;
   // That average spans at least this share of the steps so far.
   double min_averaged_step_share = 0;
-  // The number of updates after which the weights can have left their initial range.
-  double time_scale = 8;
   // Whether the first updates overshoot, so that repeating their gradients would deactivate units.
   bool overshoots_initially = false;
-  // Whether the first updates normally lower the loss by a large part, so that this is no sign of harm.
-  bool has_fast_start = false;
   // Off for a rule whose steps alternate in sign, which the compensation would amplify; see weight_update.h.
   bool needs_delay_compensation = true;
 };
@@ -54,7 +50,7 @@ class Optimizer {
 
   // Applies one update and increments state.step_count. The result is a function of the arguments, and is
   // bit-identical on every instruction set and for every thread count.
-  virtual void apply_update(const ReducedSums& sums, double learning_rate_factor, OptimizerState& state,
+  virtual void apply_update(const ReducedSums& sums, OptimizerState& state,
                             std::span<float> weights) const = 0;
 
   // The part of that update that overwrites the tensors which a pass computes, such as running statistics and

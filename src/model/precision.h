@@ -14,8 +14,8 @@ enum class Precision : uint8_t {
   kMixed,  // 16 bits in the forward pass, and 8 bits with random rounding in the backward pass
 };
 
-// The only reader of JobConfig::precision, apart from its validation. It has no state, so a restored job
+// fp32 unless the config names another, as after resolve_automatic_modes. It has no state, so a restored job
 // repeats the choice.
-Precision select_precision(const ModelSpec& spec, bool is_stale_pass);
+Precision select_precision(const ModelSpec& spec);
 
 }  // namespace halograph

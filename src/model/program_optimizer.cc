@@ -14,8 +14,7 @@ class ProgramOptimizer final : public Optimizer {
 
   OptimizerTraits get_traits() const override { return optimizer_->get_traits(); }
 
-  void apply_update(const ReducedSums& sums, double learning_rate_factor, OptimizerState& state,
-                    std::span<float> weights) const override {
+  void apply_update(const ReducedSums& sums, OptimizerState& state, std::span<float> weights) const override {
     const std::vector<float> previous_weights(weights.begin(), weights.end());
     std::vector<float> gradient(sums.gradient.begin(), sums.gradient.end());
     for (size_t index = 0; index < layouts_.size(); ++index) {
@@ -23,7 +22,7 @@ class ProgramOptimizer final : public Optimizer {
         std::fill_n(&gradient[layouts_[index].offset], layouts_[index].element_count, 0);
       }
     }
-    optimizer_->apply_update({gradient, sums.statistics, sums.loss}, learning_rate_factor, state, weights);
+    optimizer_->apply_update({gradient, sums.statistics, sums.loss}, state, weights);
     for (size_t index = 0; index < layouts_.size(); ++index) {
       if (const program::Tensor& tensor = program_->tensors[index];
           program_->gradients[index] == program::kNoValue) {

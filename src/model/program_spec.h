@@ -10,7 +10,7 @@
 namespace halograph {
 
 // Sets spec.program if the model runs as one. For a captured model, it also derives the settings through
-// which the trainer and the guard see any model: `layers` is one more than the number of cached exchange
+// which the trainer sees any model: `layers` is one more than the number of cached exchange
 // points, `hidden` is their largest width, and `dropout` is the largest probability.
 void attach_program(ModelSpec& spec);
 

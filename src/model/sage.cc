@@ -49,8 +49,6 @@ const Architecture kSageArchitecture = {.name = "sage",
                                         .make_matrix = make_matrix,
                                         .build_layer = build_layer,
                                         .keys = kKeys,
-                                        .has_linear_aggregation = true,
-                                        .tolerates_stale_rows = true,
-                                        .tolerates_int16 = true};
+                                        .has_linear_aggregation = true};
 
 }  // namespace halograph

@@ -73,7 +73,7 @@ class SubgraphModel final : public Model {
 
   double compute_gradient(std::span<const float> weights, Step step, const Boundary& boundary,
                           std::span<float> gradient, std::span<float> statistics) override {
-    const PassOptions options = {step, select_precision(spec_, boundary.stale != nullptr), statistics};
+    const PassOptions options = {step, select_precision(spec_), statistics};
     SubgraphPass pass(*network_, weights, boundary, options);
     const double loss =
         decoder_ ? apply_pair_loss(pass, weights, step, boundary.fresh) : apply_node_loss(pass);
@@ -157,8 +157,7 @@ class SubgraphModel final : public Model {
   }
 
   static bool may_use_stale_boundary(const JobConfig& config) {
-    const ExchangeScheme scheme = select_exchange_scheme(config);
-    return scheme == ExchangeScheme::kBackground || scheme == ExchangeScheme::kGuarded;
+    return select_exchange_scheme(config) == ExchangeScheme::kBackground;
   }
 
   // Replaces `scores`, which are those of the training rows from `first_row` on, with their gradient.

@@ -137,14 +137,12 @@ class WhitenedOptimizer final : public Optimizer {
     return {.averaging_rate = kAveragingRate,
             .min_averaged_step_share = kAveragedStepShare,
             .overshoots_initially = spec_.task == Task::kRegression,
-            .has_fast_start = true,
             .needs_delay_compensation = false};
   }
 
   size_t get_statistic_count(Step step) const override { return layout_.get_statistic_count(step); }
 
-  void apply_update(const ReducedSums& sums, double learning_rate_factor, OptimizerState& state,
-                    std::span<float> weights) const override {
+  void apply_update(const ReducedSums& sums, OptimizerState& state, std::span<float> weights) const override {
     check_invariant(sums.gradient.size() == weights.size() && state.first_moments.size() == weights.size() &&
                         sums.statistics.size() == get_statistic_count(state.step_count),
                     "the gradient, the momentum and the statistics have the documented sizes");
@@ -169,10 +167,9 @@ class WhitenedOptimizer final : public Optimizer {
     }
     update_momentum(sums, state);
     const double annealing = std::min(1.0, kAnnealingStep / static_cast<double>(state.step_count));
-    const StepRates rates = {
-        .learning_rate = learning_rate_factor * get_learning_rate(spec_.config, step) * std::sqrt(annealing),
-        .factor = update_rate_factor(sums.loss, state.preconditioner),
-        .weight_decay = spec_.config.weight_decay * annealing * annealing};
+    const StepRates rates = {.learning_rate = get_learning_rate(spec_.config, step) * std::sqrt(annealing),
+                             .factor = update_rate_factor(sums.loss, state.preconditioner),
+                             .weight_decay = spec_.config.weight_decay * annealing * annealing};
     for (const AffineMap& map : layout_.maps) {
       update_map(map, state, rates, weights);
     }

@@ -8,7 +8,7 @@
 #include "dataset/partition/block_map.h"
 #include "dataset/partition/partition_map.h"
 #include "model/negative_pairs.h"
-#include "training/accuracy_policy.h"
+#include "training/background_control.h"
 #include "training/cut_edge_share.h"
 
 namespace halograph {

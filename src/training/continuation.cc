@@ -4,7 +4,6 @@
 
 #include "common/error.h"
 #include "model/optimizer.h"
-#include "training/accuracy_policy.h"
 
 namespace halograph {
 namespace {
@@ -44,46 +43,8 @@ StopReason find_stop_reason(const JobConfig& config, const ContinuationFacts& fa
                                                                                   : reason;
 }
 
-// The best validated model of a job that merely overfits has a higher training loss than the last one.
-bool ends_in_undamped_spike(const JobConfig& config, const ContinuationFacts& facts) {
-  constexpr double kMinSpikeLossRatio = 1.25;
-  return facts.stays_synchronous && facts.step >= config.steps && facts.train_loss &&
-         facts.best_train_loss > 0 && *facts.train_loss > kMinSpikeLossRatio * *facts.best_train_loss;
-}
-
-// An average that lags is worse on both splits. A difference in the selection metric alone may be noise of
-// the validation nodes (journal/result-model.md).
-bool is_average_lagging(const ContinuationFacts& facts) {
-  const auto& [average, unaveraged] = facts.final_scores;
-  const bool has_worse_metric =
-      facts.is_higher_better ? average.metric < unaveraged.metric : average.metric > unaveraged.metric;
-  return unaveraged.train_loss && unaveraged.train_loss < average.train_loss &&
-         (!average.metric || (unaveraged.metric && has_worse_metric));
-}
-
-proto::ResultModel select_result_model(const JobConfig& config, const ContinuationFacts& facts,
-                                       StopReason stop_reason) {
-  // The export of an unfinished job has the average, so its replay returns that too.
-  const bool is_finished = stop_reason != StopReason::kNone && stop_reason != StopReason::kReplayEnd;
-  // Nothing shows yet that the stale steps were harmless. But other weights might not reach the target.
-  if (facts.has_speculative_steps && is_finished && stop_reason != StopReason::kTargetMetric &&
-      !returns_best_model(config)) {
-    return proto::SYNCHRONOUS_MODEL;
-  }
-  if (facts.has_best_model && (returns_best_model(config) || ends_in_undamped_spike(config, facts))) {
-    return proto::BEST_MODEL;
-  }
-  return is_finished && may_return_unaveraged_model(config) && is_average_lagging(facts)
-             ? proto::UNAVERAGED_MODEL
-             : proto::LAST_MODEL;
-}
-
 bool changes_schedule_length(const JobConfig& applied, const JobConfig& config) {
   return config.learning_rate_schedule == "cosine" && config.steps != applied.steps;
-}
-
-bool repeats_learning_rates(const JobConfig& applied, const JobConfig& config) {
-  return config.learning_rate == applied.learning_rate && !changes_schedule_length(applied, config);
 }
 
 // Whether `config` would have computed and evaluated the same steps as `applied`, without stopping sooner.
@@ -92,8 +53,9 @@ bool repeats_steps(const JobConfig& applied, const JobConfig& config) {
     return settings.early_stopping_evaluations == 0 ? INT64_MAX : settings.early_stopping_evaluations;
   };
   // A target adds evaluations, each of which may select the result.
-  return repeats_learning_rates(applied, config) && config.threads == applied.threads &&
-         config.target_metric == applied.target_metric && get_limit(config) >= get_limit(applied);
+  return config.learning_rate == applied.learning_rate && !changes_schedule_length(applied, config) &&
+         config.threads == applied.threads && config.target_metric == applied.target_metric &&
+         get_limit(config) >= get_limit(applied);
 }
 
 std::string describe_stopping_rule(const JobConfig& config) {
@@ -148,16 +110,10 @@ Continuation plan_continuation(const JobConfig& config, const ContinuationFacts&
   const StopReason stop_reason = find_stop_reason(config, facts);
   const bool overrides_rule =
       stop_reason == StopReason::kNone && apply_stopping_rule(config, facts) != StopReason::kNone;
-  const proto::ResultModel model = select_result_model(config, facts, stop_reason);
-  const bool overrides_model = facts.repeats_averaged_result && is_outside_history(model);
-  const bool changes_exchange = facts.had_stopping_rule == !has_stopping_rule(config);
   return {.refusal = find_refusal(applied, config, facts, stop_reason),
           .stop_reason = stop_reason,
-          .result_model = overrides_model ? proto::LAST_MODEL : model,
           .keeps_result = stop_reason != StopReason::kNone && config == applied,
-          .is_comparable = facts.step == 0 || (repeats_steps(applied, config) && !overrides_rule &&
-                                               !overrides_model && !changes_exchange),
-          .repeats_learning_rates = repeats_learning_rates(applied, config)};
+          .is_comparable = facts.step == 0 || (repeats_steps(applied, config) && !overrides_rule)};
 }
 
 void require_accepted(const Continuation& continuation) {
@@ -179,15 +135,6 @@ proto::AppliedSettings make_applied_settings(const JobConfig& config) {
 // This optimizer overfits within the evaluations that early stopping waits for.
 bool returns_best_model(const JobConfig& config) {
   return is_whitened(config) && config.early_stopping_evaluations > 0;
-}
-
-// Without the guard, only the whitened optimizer averages, and that average is part of its algorithm.
-bool may_return_unaveraged_model(const JobConfig& config) {
-  return is_guard_enabled(config) && !returns_best_model(config);
-}
-
-bool is_outside_history(proto::ResultModel model) {
-  return model == proto::UNAVERAGED_MODEL || model == proto::SYNCHRONOUS_MODEL;
 }
 
 std::string_view get_stop_reason_name(StopReason reason) {

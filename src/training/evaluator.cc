@@ -6,31 +6,43 @@
 #include "training/evaluation_schedule.h"
 #include "training/model_state.h"
 #include "training/non_finite_error.h"
+#include "training/weight_update.h"
 
 namespace halograph {
 namespace {
-
-ModelScore get_model_score(const ModelSpec& spec, const Metrics& metrics) {
-  return {find_metric(metrics, get_selection_metric(spec).key), find_metric(metrics, "train_loss")};
-}
 
 // A result's ROC-AUC may be more precise than that of a scheduled evaluation. All other metrics are equal.
 bool has_roc_auc(const Metrics& metrics) {
   return std::ranges::any_of(metrics, [](const auto& metric) { return metric.first.ends_with("roc_auc"); });
 }
 
-}  // namespace
-
-double compute_validation_error(Task task, const Metrics& metrics) {
-  if (task != Task::kRegression) {
-    return 1 - find_metric(metrics, task == Task::kMulticlass ? "validation_accuracy" : "validation_f1")
-                   .value_or(0);
+// The export of an unfinished job has the average, so a replay that ends there returns that too.
+bool may_return_unaveraged_weights(const ModelSpec& spec, const proto::ModelState& state) {
+  if (!averages_approximate_weights(spec.config) || state.training_weights().empty() ||
+      state.history().empty() || state.result_model() != proto::NO_RESULT) {
+    return false;
   }
-  const std::optional<double> rmse = find_metric(metrics, "validation_rmse");
-  const double constant_rmse =
-      find_metric(metrics, std::string(kConstantMetricPrefix) + "validation_rmse").value_or(0);
-  return rmse && constant_rmse > 0 ? *rmse * *rmse / (constant_rmse * constant_rmse) : 1;
+  const SelectionMetric selection = get_selection_metric(spec);
+  return plan_continuation(spec.config,
+                           {.step = state.step(),
+                            .metric = find_metric(state.history().rbegin()->metrics(), selection.key),
+                            .is_higher_better = selection.is_higher_better,
+                            .evaluations_since_best = state.evaluations_since_best()})
+      .is_finished();
 }
+
+// The average lags while the model improves quickly. Without a validation metric, the training loss decides.
+bool is_better_result(const ModelSpec& spec, const Metrics& metrics, const Metrics& other_metrics) {
+  const SelectionMetric selection = get_selection_metric(spec);
+  const std::optional<double> metric = find_metric(metrics, selection.key);
+  const std::optional<double> other_metric = find_metric(other_metrics, selection.key);
+  if (!metric || !other_metric) {
+    return find_metric(metrics, "train_loss") < find_metric(other_metrics, "train_loss");
+  }
+  return selection.is_higher_better ? metric > other_metric : metric < other_metric;
+}
+
+}  // namespace
 
 void Evaluator::evaluate_if_due(std::span<const float> weights) {
   const proto::ModelState& state = context_.state;
@@ -39,43 +51,34 @@ void Evaluator::evaluate_if_due(std::span<const float> weights) {
   }
 }
 
-std::optional<EvaluatedLosses> Evaluator::compute_losses(std::span<const float> weights) {
-  const Metrics metrics = evaluate_weights(weights);
-  const std::optional<double> train_loss = find_metric(metrics, "train_loss");
-  const std::optional<double> validation_loss = find_metric(metrics, "validation_loss");
-  if (!train_loss || !validation_loss) {
-    return std::nullopt;
-  }
-  return EvaluatedLosses{*train_loss, *validation_loss,
-                         compute_validation_error(context_.spec.task, metrics)};
-}
-
 std::vector<Bytes> Evaluator::evaluate_result(bool is_evaluation_deferred) {
   const ModelSpec& spec = context_.spec;
   proto::ModelState& state = context_.state;
   // Those of state.weights, to which the blocks' outputs then belong.
   std::optional<Metrics> metrics;
-  const std::vector<float> average = load_parameters(spec, state).weights;
-  FinalScores scores;
-  if (const auto& unaveraged = state.training_weights();
-      !unaveraged.empty() && may_return_unaveraged_model(spec.config)) {
-    scores.unaveraged = get_model_score(
-        spec, evaluate_weights(std::span(unaveraged.data(), unaveraged.size()), /*keeps_outputs=*/true));
-    metrics = evaluate_weights(average, /*keeps_outputs=*/true);
-    scores.average = get_model_score(spec, *metrics);
+  const std::vector<float> last_weights = load_parameters(spec, state).weights;
+  if (may_return_unaveraged_weights(spec, state)) {
+    const auto& weights = state.training_weights();
+    const Metrics unaveraged_metrics =
+        evaluate_weights(std::span(weights.data(), weights.size()), /*keeps_outputs=*/true);
+    metrics = evaluate_weights(last_weights, /*keeps_outputs=*/true);
+    if (is_better_result(spec, unaveraged_metrics, *metrics)) {
+      state.set_result_model(proto::UNAVERAGED_MODEL);
+    }
   }
   // A job that stopped early, or was restored after an evaluation, has recorded that step's metrics.
   if (!state.history().empty() && state.history().rbegin()->metrics().empty()) {
     if (!metrics) {
-      metrics = evaluate_weights(average, /*keeps_outputs=*/true);
+      metrics = evaluate_weights(last_weights, /*keeps_outputs=*/true);
     }
     if (is_evaluation_deferred &&
         is_evaluation_scheduled(spec.config, state.target_forecast(), state.step())) {
-      record_scheduled_evaluation(spec, has_roc_auc(*metrics) ? evaluate_weights(average) : *metrics, state);
+      record_scheduled_evaluation(spec, has_roc_auc(*metrics) ? evaluate_weights(last_weights) : *metrics,
+                                  state);
     }
     record_final_evaluation(spec, *metrics, state);
   }
-  record_result_model(spec, state, scores);
+  record_result_model(spec, state);
   if (const std::vector<float> weights = load_result_weights(spec, state);
       !metrics || view_bytes(weights) != state.weights()) {
     metrics = evaluate_weights(weights, /*keeps_outputs=*/true);

@@ -3,18 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <string_view>
 
 #include "exchange/schedule.h"
+#include "model/automatic_modes.h"
 
 namespace halograph {
 namespace {
-
-// A decision has the form "action: cause".
-std::string_view get_decision_cause(std::string_view decision) {
-  const size_t separator_index = decision.find(": ");
-  return separator_index == std::string_view::npos ? decision : decision.substr(separator_index + 2);
-}
 
 // The job has had `step` updates.
 std::string describe_corrected_reason(const JobConfig& config, Step step, const proto::StepSummary& summary) {
@@ -40,7 +34,13 @@ std::string describe_exchange_reason(const JobConfig& config, size_t partition_c
     return describe_corrected_reason(config, step, summary);
   }
   if (scheme == ExchangeScheme::kExact && config.staleness >= kMinStaleBound) {
-    return "fresh until the last step: exchange is exact";
+    if (config.exchange == "auto") {
+      return "fresh until the last step: an earlier release admitted the job, so its further steps are exact";
+    }
+    return fmt::format(
+        "fresh until the last step: exchange is exact, which auto selects below {} nodes or {} training rows "
+        "per update",
+        kMinApproximateNodeCount, kMinApproximateRowsPerUpdate);
   }
   if (!has_stale_schedule(config)) {
     return fmt::format("fresh until the last step: staleness is {}, and stale rows need at least {}",
@@ -59,14 +59,11 @@ std::string describe_exchange_reason(const JobConfig& config, size_t partition_c
     if (summary.is_fresh()) {
       return fmt::format("fresh until step {}: the caches are being rebuilt", step);
     }
-    return scheme == ExchangeScheme::kGuarded
-               ? "stale until the guard raises an alarm: its signals are within their limits"
-               : "stale until the last step: the guard is off";
+    return "stale until the last step: exchange is background";
   }
-  const std::string& decision = summary.guard_decision();
-  const std::string_view cause = step >= summary.fresh_mode_end_step() ? "that step fills the caches"
-                                 : decision.empty()                    ? "the job is in its synchronous start"
-                                                                       : get_decision_cause(decision);
+  const std::string_view cause = step >= summary.fresh_mode_end_step()
+                                     ? "that step fills the caches"
+                                     : "the job is in its synchronous start";
   return last_fresh_step >= config.steps ? fmt::format("fresh until the last step: {}", cause)
                                          : fmt::format("fresh until step {}: {}", last_fresh_step, cause);
 }

@@ -19,6 +19,9 @@ bool is_resettable(std::string_view name, const nlohmann::json& inherited, const
 
 bool is_automatic_value(const JobConfigField& field, const nlohmann::json& value) {
   static const nlohmann::json defaults = format_job_config({});
+  if (field.name == "precision" && value.is_string()) {
+    return is_automatic_precision(value.get<std::string>());
+  }
   if (value == "auto") {
     return field.accepts_auto() || defaults.at(field.name) == "auto";
   }

@@ -53,7 +53,7 @@ JobShape::JobShape(const ModelCosts& model_costs, const PartitionSize& partition
       points(static_cast<double>(spec.config.layers - 1)),
       exchanged_points(points - (computes_halo_outputs ? 1 : 0)),
       is_stale(has_stale_schedule(spec.config) && layout.partition_count > 1 && points > 0),
-      precision(select_precision(spec, is_stale)),
+      precision(select_precision(spec)),
       phases(is_stale ? get_phase_count(spec.config) : 1),
       stale_format{static_cast<uint32_t>(spec.config.hidden), static_cast<uint32_t>(spec.config.wire_bits)} {
   if (spec.program) {

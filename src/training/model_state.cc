@@ -11,7 +11,6 @@
 #include "model/forecast_metrics.h"
 #include "model/optimizer_defaults.h"
 #include "model/program_spec.h"
-#include "training/accuracy_policy.h"
 #include "training/evaluation_schedule.h"
 #include "training/model_state_scan.h"
 #include "training/trainer.h"
@@ -49,33 +48,10 @@ void copy_selection(const proto::ModelState& source, proto::ModelState& destinat
   *destination.mutable_best_metrics() = source.best_metrics();
   destination.set_evaluations_since_best(source.evaluations_since_best());
   *destination.mutable_target_forecast() = source.target_forecast();
-  destination.clear_stopping_metric();
-  if (source.has_stopping_metric()) {
-    destination.set_stopping_metric(source.stopping_metric());
-  }
   destination.clear_min_validation_loss();
   if (source.has_min_validation_loss()) {
     destination.set_min_validation_loss(source.min_validation_loss());
   }
-}
-
-// Makes early stopping count from the current best model, whichever step replaces that.
-void freeze_stopping_metric(const ModelSpec& spec, proto::ModelState& state) {
-  if (!state.has_stopping_metric()) {
-    const SelectionMetric selection = get_selection_metric(spec);
-    state.set_stopping_metric(find_metric(state.best_metrics(), selection.key)
-                                  .value_or(selection.is_higher_better ? -HUGE_VAL : HUGE_VAL));
-  }
-}
-
-// Returns whether `metric` is better.
-bool update_stopping_metric(const ModelSpec& spec, double metric, proto::ModelState& state) {
-  const bool is_better = get_selection_metric(spec).is_higher_better ? metric > state.stopping_metric()
-                                                                     : metric < state.stopping_metric();
-  if (is_better) {
-    state.set_stopping_metric(metric);
-  }
-  return is_better;
 }
 
 ContinuationFacts collect_facts(const ModelSpec& spec, const proto::ModelState& state) {
@@ -84,24 +60,12 @@ ContinuationFacts collect_facts(const ModelSpec& spec, const proto::ModelState& 
       .step = state.step(),
       .is_higher_better = selection.is_higher_better,
       .evaluations_since_best = state.evaluations_since_best(),
-      .replay_phase = state.replay_record().empty() ? ReplayPhase::kNone : ReplayPhase::kRunning,
-      .has_best_model = !state.best_weights().empty(),
-      .stays_synchronous = stays_synchronous(state),
-      .has_speculative_steps = has_speculative_steps(state),
-      .repeats_averaged_result =
-          state.has_averaged_result_step() && state.averaged_result_step() == state.step(),
-      .best_train_loss = find_metric(state.best_metrics(), "train_loss")};
+      .replay_phase = state.replay_record().empty() ? ReplayPhase::kNone : ReplayPhase::kRunning};
   if (state.has_applied_settings()) {
     facts.applied_settings = state.applied_settings();
   }
-  if (state.accuracy_policy().has_speculation()) {
-    facts.had_stopping_rule = false;
-  } else if (state.stopping_rule_step() > 0 && state.stopping_rule_step() <= state.step()) {
-    facts.had_stopping_rule = true;
-  }
   if (!state.history().empty()) {
     facts.metric = find_metric(state.history().rbegin()->metrics(), selection.key);
-    facts.train_loss = find_metric(state.history().rbegin()->metrics(), "train_loss");
   }
   return facts;
 }
@@ -173,12 +137,7 @@ void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::Mod
   if (metric == metrics.end() || std::isnan(metric->second)) {
     return;
   }
-  // A step that may be discarded must not decide when the job stops.
-  if (has_speculative_steps(state)) {
-    freeze_stopping_metric(spec, state);
-    update_best_model(spec, state.weights(), metrics, state);
-  } else if (const bool is_best = update_best_model(spec, state.weights(), metrics, state);
-             state.has_stopping_metric() ? update_stopping_metric(spec, metric->second, state) : is_best) {
+  if (update_best_model(spec, state.weights(), metrics, state)) {
     state.set_evaluations_since_best(0);
   } else if (step != state.target_forecast().predicted_step()) {
     state.set_evaluations_since_best(state.evaluations_since_best() + 1);
@@ -317,10 +276,6 @@ void discard_final_evaluation(proto::ModelState& state) {
 }
 
 Continuation continue_from_checkpoint(const ModelSpec& spec, proto::ModelState& state) {
-  // Releases before 0.4.0 recorded only the metrics of a result, which never had the unaveraged weights.
-  if (!state.final_metrics().empty() && state.result_model() == proto::NO_RESULT) {
-    state.set_averaged_result_step(state.step());
-  }
   if (state.has_final_evaluation_undo() && !state.history().empty() && state.step() < spec.config.steps) {
     undo_final_evaluation(spec, state);
   }
@@ -329,10 +284,6 @@ Continuation continue_from_checkpoint(const ModelSpec& spec, proto::ModelState& 
 
 Continuation continue_after_step(const ModelSpec& spec, bool has_replay_ended, proto::ModelState& state) {
   *state.mutable_applied_settings() = make_applied_settings(spec.config);
-  if (has_speculative_steps(state)) {
-    // record_result_model overwrites the state's own settings, even if a resumption took no step.
-    *state.mutable_rollback_state()->mutable_applied_settings() = state.applied_settings();
-  }
   ContinuationFacts facts = collect_facts(spec, state);
   if (has_replay_ended) {
     facts.replay_phase = ReplayPhase::kEnded;
@@ -340,51 +291,16 @@ Continuation continue_after_step(const ModelSpec& spec, bool has_replay_ended, p
   return apply_continuation(spec.config, facts, state);
 }
 
-bool needs_synchronous_weights(const ModelSpec& spec, const proto::ModelState& state) {
-  return plan_continuation(spec.config, collect_facts(spec, state)).result_model == proto::SYNCHRONOUS_MODEL;
-}
-
-bool has_speculative_steps(const proto::ModelState& state) {
-  return state.has_rollback_state() && state.rollback_state().step() < state.step();
-}
-
-void confirm_speculative_steps(proto::ModelState& state) {
-  state.clear_rollback_state();
-  if (state.has_stopping_metric()) {
-    state.clear_stopping_metric();
-    state.set_evaluations_since_best(0);
-  }
-}
-
-void discard_speculative_steps(const ModelSpec& spec, std::span<const Metrics> evaluations,
-                               proto::ModelState& state) {
-  state.set_discarded_step_count(state.step() - state.rollback_state().step());
-  state.clear_rollback_state();
-  freeze_stopping_metric(spec, state);
-  for (const Metrics& metrics : evaluations) {
-    if (const std::optional<double> metric = find_metric(metrics, get_selection_metric(spec).key)) {
-      state.set_evaluations_since_best(
-          update_stopping_metric(spec, *metric, state) ? 0 : state.evaluations_since_best() + 1);
-    }
-  }
-}
-
-bool precedes_rollback(const proto::ModelState& state) {
-  return state.has_rollback_state() &&
-         (stays_synchronous(state) || state.step() + 1 == state.applied_settings().steps());
-}
-
-void record_result_model(const ModelSpec& spec, proto::ModelState& state, const FinalScores& scores) {
+void record_result_model(const ModelSpec& spec, proto::ModelState& state) {
   *state.mutable_applied_settings() = make_applied_settings(spec.config);
-  ContinuationFacts facts = collect_facts(spec, state);
-  facts.final_scores = scores;
-  const Continuation continuation = plan_continuation(spec.config, facts);
-  state.set_result_model(continuation.result_model);
-  state.set_has_numerical_change(state.has_numerical_change() || !continuation.is_comparable);
+  if (state.result_model() == proto::NO_RESULT) {
+    const bool has_best_model = returns_best_model(spec.config) && !state.best_weights().empty();
+    state.set_result_model(has_best_model ? proto::BEST_MODEL : proto::LAST_MODEL);
+  }
 }
 
 void promote_result_to_best_model(const ModelSpec& spec, proto::ModelState& state) {
-  if (is_outside_history(state.result_model())) {
+  if (state.result_model() == proto::UNAVERAGED_MODEL || state.result_model() == proto::SYNCHRONOUS_MODEL) {
     update_best_model(spec, get_result_weights(state),
                       {state.final_metrics().begin(), state.final_metrics().end()}, state);
   }

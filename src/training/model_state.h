@@ -51,23 +51,8 @@ Continuation continue_from_checkpoint(const ModelSpec& spec, proto::ModelState& 
 // Follows each step and its evaluation.
 Continuation continue_after_step(const ModelSpec& spec, bool has_replay_ended, proto::ModelState& state);
 
-// Whether the result of a finished job is state.synchronous_weights.
-bool needs_synchronous_weights(const ModelSpec& spec, const proto::ModelState& state);
-
-// Whether a rollback would repeat any step.
-bool has_speculative_steps(const proto::ModelState& state);
-
-// These end the speculative period. Early stopping counts `evaluations`, those of the repeated steps, in
-// place of the discarded ones.
-void confirm_speculative_steps(proto::ModelState& state);
-void discard_speculative_steps(const ModelSpec& spec, std::span<const Metrics> evaluations,
-                               proto::ModelState& state);
-
-// Whether the next step, or the result after it, repeats the speculative steps.
-bool precedes_rollback(const proto::ModelState& state);
-
-// Sets the result_model of a finished job whose last step has its metrics.
-void record_result_model(const ModelSpec& spec, proto::ModelState& state, const FinalScores& scores = {});
+// Sets the result_model of a finished job whose last step has its metrics, unless it has one.
+void record_result_model(const ModelSpec& spec, proto::ModelState& state);
 
 // Makes a result outside the history the best model if its selection metric is better. Only for a `state`
 // that is exported, because a continuation needs the best model of the history.

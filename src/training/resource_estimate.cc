@@ -14,13 +14,13 @@
 #include "model/subgraph_network.h"
 #include "model/tile_scheduler.h"
 #include "model/whitening_layout.h"
-#include "training/accuracy_policy.h"
 #include "training/corrected_estimate.h"
 #include "training/forecast_estimate.h"
 #include "training/graph_block.h"
 #include "training/job_shape.h"
 #include "training/memory_estimate.h"
 #include "training/pair_estimate.h"
+#include "training/weight_update.h"
 
 namespace halograph {
 namespace {
@@ -281,7 +281,8 @@ WhiteningSizes get_whitening_sizes(const ModelSpec& spec) {
 
 // The weights, both moments and the best weights. The whitened optimizer also averages the weights.
 double estimate_model_state_bytes(const ModelCosts& model) {
-  return (is_whitened(model.spec.config) ? 20 : 16) * static_cast<double>(model.weight_count) +
+  return (is_whitened(model.spec.config) || averages_approximate_weights(model.spec.config) ? 20 : 16) *
+             static_cast<double>(model.weight_count) +
          get_whitening_sizes(model.spec).state_bytes;
 }
 
@@ -301,13 +302,6 @@ size_t count_output_weights(const ModelSpec& spec) {
     }
   }
   return weight_count;
-}
-
-// The rollback state, and the weights that a rollback computes from it, are as large as the rest of the model
-// state. They are in the trainer's state, in a checkpoint's copies and in the survivors'.
-double bound_rollback_bytes(const ModelCosts& model, const JobShape& job) {
-  constexpr double kCopyCount = 3 + kSurvivorStateCopyCount;
-  return job.is_stale && may_speculate(model.spec) ? kCopyCount * estimate_model_state_bytes(model) : 0;
 }
 
 }  // namespace
@@ -386,9 +380,8 @@ ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize
       .memory_bytes = static_cast<uint64_t>(estimate_memory_bytes(job) + fixed_bytes + pairs.memory_bytes +
                                             corrected.memory_bytes),
       .reserved_memory_bytes = static_cast<uint64_t>(
-          kMemoryMarginFactor *
-              (bound_memory_bytes(model, partition, layout) + fixed_bytes +
-               kSurvivorStateCopyCount * model_state_bytes + bound_rollback_bytes(model, job)) +
+          kMemoryMarginFactor * (bound_memory_bytes(model, partition, layout) + fixed_bytes +
+                                 kSurvivorStateCopyCount * model_state_bytes) +
           kBytesPerConnection * connection_count),
       .checkpoint_bytes = static_cast<uint64_t>(model_state_bytes + job.get_saved_predictor_bytes() +
                                                 job.get_saved_cache_bytes() + corrected.checkpoint_bytes),

@@ -9,7 +9,6 @@ namespace halograph {
 
 inline constexpr uint64_t kMaxStateArrayBytes = (uint64_t{2} << 30) - (uint64_t{64} << 20);
 
-// With `is_speculative`, the state also has the arrays of a rollback.
-uint64_t bound_state_array_bytes(const ModelSpec& spec, bool is_speculative);
+uint64_t bound_state_array_bytes(const ModelSpec& spec);
 
 }  // namespace halograph

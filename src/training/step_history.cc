@@ -11,6 +11,7 @@
 #include "common/heap.h"
 #include "training/model_state.h"
 #include "training/model_state_scan.h"
+#include "training/score_swing.h"
 
 namespace halograph {
 namespace {
@@ -58,9 +59,7 @@ void add_sealed_record(const proto::StepRecord& record, proto::SealedHistory& hi
   if (!record.metrics().empty()) {
     history.mutable_latest_results()->set_step(record.step());
     *history.mutable_latest_results()->mutable_metrics() = record.metrics();
-  }
-  if (!record.guard_decision().empty()) {
-    history.mutable_latest_results()->set_guard_decision(record.guard_decision());
+    add_recent_score(record, history);
   }
 }
 

@@ -17,15 +17,8 @@ void summarize_model_state(const auto& state, proto::StepSummary& summary) {
   *summary.mutable_best_metrics() = state.best_metrics();
   summary.set_evaluations_since_best(state.evaluations_since_best());
   summary.set_stopped_early(state.stopped_early());
-  if constexpr (requires { state.has_ended_synchronous_start(); }) {
-    summary.set_has_ended_synchronous_start(state.has_ended_synchronous_start());
-  } else {
-    const proto::LevelSuspension& suspension = state.accuracy_policy().stale_rows();
-    summary.set_has_ended_synchronous_start(
-        state.has_accuracy_policy() && (state.step() >= suspension.end_step() || suspension.backoff() > 0));
-  }
-  if constexpr (requires { state.accuracy_policy(); }) {
-    summary.set_fresh_mode_end_step(state.accuracy_policy().stale_rows().end_step());
+  if constexpr (requires { state.background(); }) {
+    summary.set_fresh_mode_end_step(state.background().fresh_period().end_step());
   }
   summary.clear_applied_settings();
   if (state.has_applied_settings()) {

@@ -97,8 +97,7 @@ double estimate_saved_bytes(const JobShape& job) {
   const ModelSpec& spec = job.spec;
   const auto last_index = static_cast<int>(job.points);
   // Any subgraph may compute in fp32.
-  const Precision precision =
-      job.is_upper_bound ? Precision::kFloat32 : select_precision(spec, /*is_stale_pass=*/false);
+  const Precision precision = job.is_upper_bound ? Precision::kFloat32 : select_precision(spec);
   const double value_bytes = precision == Precision::kFloat32 ? 4 : precision == Precision::kInt16 ? 2 : 1;
   double hidden_bytes = spec.config.input_projection ? count_first_rows(job) * job.hidden / 8 : 0;
   for (int index = 0; index < last_index; ++index) {

@@ -5,6 +5,7 @@
 
 #include "dataset/partition/block_map.h"
 #include "model/update_scales.h"
+#include "training/background_control.h"
 #include "training/block_group.h"
 #include "training/evaluation_schedule.h"
 #include "training/evaluator.h"
@@ -56,8 +57,8 @@ class PartitionTrainer final : public Trainer {
         block_map_(get_block_map(options.partition_map)),
         own_store_(std::move(own_store)),
         blocks_(store, get_block_partitions(options.partition_map), partition),
-        policy_(spec_, optimizer_->get_traits(), uses_stale_rows(spec_.config, block_map_.partition_count),
-                store.get_cut_edge_share()),
+        background_(spec_, optimizer_->get_traits(),
+                    uses_stale_rows(spec_.config, block_map_.partition_count), store.get_cut_edge_share()),
         write_trace_line_(options.config.trace_rows ? options.write_trace_line : nullptr),
         end_phase_(options.end_phase),
         pool_(pool) {}
@@ -94,31 +95,21 @@ class PartitionTrainer final : public Trainer {
         is_evaluation_scheduled(spec_.config, state_.target_forecast(), next_step)) {
       previous_state_ = get_survivor_state();
     }
-    const bool rolls_back = state_.has_rollback_state() && stays_synchronous(state_);
-    std::vector<Metrics> repeated_evaluations;
-    if (rolls_back) {
+    if (state_.has_rollback_state()) {
       // state_ is unchanged, so that it remains a survivor state.
-      updater_.emplace(spec_, *optimizer_, repeat_speculative_steps(&repeated_evaluations));
+      updater_.emplace(spec_, *optimizer_, repeat_speculative_steps());
       weights_digest_ = compute_weights_digest(updater_->get_model_weights());
     }
-    const std::optional<EvaluatedLosses> evaluated_losses =
-        policy_.needs_evaluated_losses() ? evaluator_.compute_losses(updater_->get_model_weights())
-                                         : std::nullopt;
     StepTotals totals = compute_gradient(requests);
-    // Coded or predicted rows may leave the domain of a function, or the range of int16.
-    const bool repeats_pass =
-        (is_corrected_pass() || (has_caches() && is_guard_enabled(spec_.config))) && !is_pass_finite(totals);
-    if (repeats_pass) {
+    // Coded rows may leave the domain of a function, or the range of int16.
+    if (is_corrected_pass() && !is_pass_finite(totals)) {
       release_caches();
       totals = compute_gradient(*updater_, state_.step(), requests, /*is_traced=*/true,
                                 /*allows_corrections=*/false);
     }
     is_state_resumable_ = false;
-    if (rolls_back) {
-      discard_speculative_steps(spec_, repeated_evaluations, state_);
-    }
-    const UpdateDecision decision = update_weights(totals, evaluated_losses, repeats_pass);
-    record_step(totals, decision);
+    update_weights(totals);
+    record_step(totals);
     const bool has_replay_ended = replay_verifier_->verify_step(state_);
     // Only a replay saves its last step before the result, which it may compute on another block map.
     is_evaluation_deferred_ =
@@ -150,7 +141,7 @@ class PartitionTrainer final : public Trainer {
     }
     return SurvivorState{.step = state_.step(),
                          .model_state = serialize_model_state(),
-                         .has_caches = policy_.get_mode() != ExchangeMode::kFresh || has_corrected_caches()};
+                         .has_caches = background_.uses_caches(state_.step()) || has_corrected_caches()};
   }
 
   Snapshot take_snapshot(std::vector<Bytes> spare_buffers) override {
@@ -171,11 +162,11 @@ class PartitionTrainer final : public Trainer {
       state_.clear_replay_maps_json();
     }
     release_caches();
-    // An earlier evaluation or earlier synchronous weights may be of another block map than the one that
-    // a replay uses for this result.
+    // An earlier evaluation may be of another block map than the one that a replay uses for this result.
     discard_final_evaluation(state_);
-    if (needs_synchronous_weights(spec_, state_)) {
-      state_.set_synchronous_weights(repeat_speculative_steps(nullptr).weights());
+    if (state_.has_rollback_state() && state_.result_model() == proto::NO_RESULT) {
+      state_.set_synchronous_weights(repeat_speculative_steps().weights());
+      state_.set_result_model(proto::SYNCHRONOUS_MODEL);
     }
     record_arithmetic_change(arithmetic_hash_, state_);
     record_build(state_.step(), state_);
@@ -211,14 +202,8 @@ class PartitionTrainer final : public Trainer {
     validate_rollback_state();
     updater_.emplace(spec_, *optimizer_, state_);
     const std::vector<float>& weights = updater_->get_parameters().weights;
-    policy_.restore_state(state_,
-                          /*is_pretrained=*/state_.step() == 0 && weights != make_initial_weights(spec_));
-    // A later rollback could not give the steps before and after this one their own rates, and the memory
-    // estimate for a lower rate may have no rollback state.
-    if (policy_.is_speculative() && !continuation.repeats_learning_rates) {
-      policy_.abandon_speculation("the learning rate changed during the speculative period");
-      policy_.store_state(state_);
-    }
+    background_.restore_state(state_,
+                              /*is_pretrained=*/state_.step() == 0 && weights != make_initial_weights(spec_));
     weights_digest_ = compute_weights_digest(updater_->get_model_weights());
     reduction_.emplace(weights.size(), spec_.config, block_map_.partition_count);
   }
@@ -248,9 +233,9 @@ class PartitionTrainer final : public Trainer {
     return is_restored;
   }
 
-  // Returns the parameters that synchronous training has at the current step. The passes are not traced.
-  // `evaluations` may be null, and receives those that early stopping needs.
-  proto::ModelState repeat_speculative_steps(std::vector<Metrics>* evaluations) {
+  // The rollback of a job that release 0.4.1 saved in its speculative period. Returns the parameters that
+  // exact rows give at the current step. The passes are not traced.
+  proto::ModelState repeat_speculative_steps() {
     // A resumption may have changed these. rollback_state has them from the first speculative step on.
     const proto::AppliedSettings& settings = state_.rollback_state().has_applied_settings()
                                                  ? state_.rollback_state().applied_settings()
@@ -258,28 +243,18 @@ class PartitionTrainer final : public Trainer {
     ModelSpec applied_spec = spec_;
     applied_spec.config.learning_rate = settings.learning_rate();
     applied_spec.config.steps = settings.steps();
+    applied_spec.config.staleness = 0;
     const std::unique_ptr<Optimizer> optimizer = make_optimizer(applied_spec, pool_);
-    WeightUpdater updater(spec_, *optimizer, state_.rollback_state());
+    WeightUpdater updater(applied_spec, *optimizer, state_.rollback_state());
     for (Step step = state_.rollback_state().step(); step < state_.step(); ++step) {
-      const StepTotals totals = compute_gradient(updater, step, {}, /*is_traced=*/false);
+      const StepTotals totals =
+          compute_gradient(updater, step, {}, /*is_traced=*/false, /*allows_corrections=*/false);
       require_finite_pass(totals, step);
-      apply_update(updater, step, totals, policy_.make_synchronous_decision(step));
-      if (evaluations != nullptr && spec_.config.early_stopping_evaluations > 0 &&
-          is_evaluation_scheduled(spec_.config, {}, step + 1)) {
-        evaluations->push_back(evaluator_.evaluate_weights(updater.get_model_weights()));
-      }
+      apply_update(updater, step, totals);
     }
     proto::ModelState parameters;
     updater.store_state(parameters);
     return parameters;
-  }
-
-  // Until its first stale pass, a job has the optimizer's weights of synchronous training.
-  void store_rollback_state() {
-    if (policy_.is_speculative() && !state_.has_rollback_state()) {
-      state_.mutable_rollback_state()->set_step(state_.step());
-      updater_->store_state(*state_.mutable_rollback_state());
-    }
   }
 
   StepTotals compute_gradient(const StepRequests& requests) {
@@ -289,7 +264,7 @@ class PartitionTrainer final : public Trainer {
   // Leaves the whole graph's gradient in reduction_.
   StepTotals compute_gradient(const WeightUpdater& updater, Step step, const StepRequests& requests,
                               bool is_traced, bool allows_corrections = true) {
-    const PassInputs inputs = {updater.get_parameters().weights, step, policy_.should_denoise_rows(),
+    const PassInputs inputs = {updater.get_parameters().weights, step, background_.should_denoise_rows(),
                                is_traced, allows_corrections};
     reduction_->start_step(blocks_.get_size(), optimizer_->get_statistic_count(step), requests, *transport_);
     max_staleness_ = 0;
@@ -319,32 +294,21 @@ class PartitionTrainer final : public Trainer {
 
   // Applies the gradient that compute_gradient has left.
   void apply_update(WeightUpdater& updater, Step step, const StepTotals& totals,
-                    const UpdateDecision& decision) {
-    updater.apply_update({reduction_->get_gradient(), reduction_->get_statistics(), totals.loss}, decision);
+                    double compensation_gain = 0) {
+    updater.apply_update({reduction_->get_gradient(), reduction_->get_statistics(), totals.loss},
+                         compensation_gain);
     const Parameters& parameters = updater.get_parameters();
     if (!are_all_finite(parameters.weights) || !are_all_finite(parameters.optimizer.second_moments)) {
       throw_non_finite("update", step + 1, totals.loss);
     }
   }
 
-  UpdateDecision update_weights(const StepTotals& totals, std::optional<EvaluatedLosses> evaluated_losses,
-                                bool is_repeated_pass) {
+  void update_weights(const StepTotals& totals) {
     const Step step = state_.step();
     require_finite_pass(totals, step);
-    const double schedule_factor = get_learning_rate(spec_.config, step) / spec_.config.learning_rate;
-    // A resumption may have changed the original job's rule, so a replay's settings do not tell.
-    const bool has_rule = state_.replay_record().empty() ? has_stopping_rule(spec_.config)
-                                                         : step + 1 == state_.stopping_rule_step();
-    UpdateDecision decision = policy_.observe_step({.loss = totals.loss,
-                                                    .curvatures = totals.effects.curvatures,
-                                                    .has_stale_rows = !is_fresh_pass(),
-                                                    .evaluated_losses = evaluated_losses,
-                                                    .is_repeated_pass = is_repeated_pass,
-                                                    .schedule_factor = schedule_factor,
-                                                    .has_stopping_rule = has_rule});
-    apply_update(*updater_, step, totals, decision);
+    apply_update(*updater_, step, totals,
+                 background_.observe_step(step, totals.loss, totals.effects.curvatures));
     weights_digest_ = compute_weights_digest(updater_->get_model_weights());
-    return decision;
   }
 
   bool is_fresh_pass() const { return blocks_.get_first_block().is_fresh_pass(); }
@@ -364,26 +328,23 @@ class PartitionTrainer final : public Trainer {
   }
 
   void apply_exchange_mode() {
-    const bool is_fresh = policy_.get_mode() == ExchangeMode::kFresh;
+    const bool is_fresh = !background_.uses_caches(state_.step());
     if (is_fresh && has_caches()) {
       release_caches();
     } else if (!is_fresh && !has_caches()) {
-      store_rollback_state();
       blocks_.run_blocks([](GraphBlock& block, size_t /*index*/) { block.create_caches(); });
     }
   }
 
-  void record_step(const StepTotals& totals, const UpdateDecision& decision) {
+  void record_step(const StepTotals& totals) {
+    if (state_.has_rollback_state()) {
+      state_.set_discarded_step_count(state_.step() - state_.rollback_state().step());
+      state_.clear_rollback_state();
+      state_.clear_synchronous_weights();
+    }
     state_.set_step(state_.step() + 1);
-    state_.clear_synchronous_weights();
     updater_->store_state(state_);
-    policy_.store_state(state_);
-    if (decision.description == kStoppingRuleDecision) {
-      state_.set_stopping_rule_step(state_.step());
-    }
-    if (state_.has_rollback_state() && !policy_.is_speculative() && !stays_synchronous(state_)) {
-      confirm_speculative_steps(state_);
-    }
+    background_.store_state(state_);
     history_.take_records(state_);
     proto::StepRecord& record = *state_.add_history();
     record.set_step(state_.step());
@@ -391,8 +352,6 @@ class PartitionTrainer final : public Trainer {
     record.set_loss(totals.loss);
     record.set_max_staleness(totals.max_staleness);
     record.set_is_fresh(is_fresh_pass());
-    record.set_rate_reduction(static_cast<float>(1 - decision.learning_rate_factor));
-    record.set_guard_decision(decision.description);
     record.set_weights_digest(weights_digest_);
     const CacheErrorSums& errors = totals.effects.cache_errors;
     record.set_cache_error_before_correction(
@@ -410,7 +369,7 @@ class PartitionTrainer final : public Trainer {
   const PartitionMap block_map_;
   const std::unique_ptr<BlockStore> own_store_;
   BlockGroup blocks_;
-  AccuracyPolicy policy_;
+  BackgroundControl background_;
   const RowTrace::LineWriter write_trace_line_;
   const std::function<void(TrainerPhase)> end_phase_;
   ThreadPool& pool_;

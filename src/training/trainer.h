@@ -74,8 +74,8 @@ class Trainer {
                                 std::span<const Bytes> cache_states) = 0;
 
   // Applies exactly one update and appends it to the history. Evaluations that are due run
-  // inside the call, except the last step's evaluation, which compute_results adds. So does a rollback, which
-  // first repeats the speculative steps. Returns the union of all partitions' requests.
+  // inside the call, except the last step's evaluation, which compute_results adds. So does the rollback of
+  // ModelState.rollback_state. Returns the union of all partitions' requests.
   virtual StepRequests run_step(StepRequests requests) = 0;
 
   // Finishes a replay that has restarted at its record's last step, where the state no longer has the record.

@@ -9,6 +9,9 @@
 namespace halograph {
 namespace {
 
+// The average of an approximate job spans this many steps (journal/default-modes.md).
+constexpr double kApproximateAveragingStepCount = 4;
+
 // Leaves `output` unchanged if `field` is empty.
 void load_optional_array(const google::protobuf::RepeatedField<float>& field, std::string_view name,
                          size_t weight_count, std::vector<float>& output) {
@@ -24,13 +27,25 @@ void load_optional_array(const google::protobuf::RepeatedField<float>& field, st
 
 }  // namespace
 
+bool averages_approximate_weights(const JobConfig& config) {
+  const ExchangeScheme scheme = select_exchange_scheme(config);
+  const bool is_mixed = config.precision == "mixed" && config.staleness >= kMinStaleBound;
+  return !is_whitened(config) &&
+         (scheme == ExchangeScheme::kCorrected || (scheme == ExchangeScheme::kExact && is_mixed));
+}
+
 // The average step has the mean age of the cached rows, which is (S + 1) / 2.
 WeightUpdater::WeightUpdater(const ModelSpec& spec, const Optimizer& optimizer,
                              const proto::ModelState& state)
     : optimizer_(optimizer),
+      traits_(optimizer.get_traits()),
       step_averaging_rate_(2 / static_cast<float>(get_phase_count(spec.config) + 1)),
       parameters_(load_parameters(spec, state)),
       model_weights_(parameters_.weights) {
+  if (averages_approximate_weights(spec.config)) {
+    traits_.averaging_rate = 1 / kApproximateAveragingStepCount;
+    unaveraged_step_count_ = std::max<Step>(spec.config.synchronous_steps, 0);
+  }
   load_optional_array(state.training_weights(), "training_weights", model_weights_.size(),
                       parameters_.weights);
   load_optional_array(state.average_step(), "average_step", model_weights_.size(), average_step_);
@@ -46,18 +61,18 @@ void WeightUpdater::store_state(proto::ModelState& state) const {
   }
 }
 
-void WeightUpdater::apply_update(const ReducedSums& sums, const UpdateDecision& decision) {
-  const bool needs_average_step = decision.compensation_gain > 0;
+void WeightUpdater::apply_update(const ReducedSums& sums, double compensation_gain) {
+  const bool needs_average_step = compensation_gain > 0;
   if (needs_average_step) {
     previous_weights_ = parameters_.weights;
   }
-  optimizer_.apply_update(sums, decision.learning_rate_factor, parameters_.optimizer, parameters_.weights);
+  optimizer_.apply_update(sums, parameters_.optimizer, parameters_.weights);
   if (needs_average_step) {
-    compensate_delay(decision.compensation_gain);
+    compensate_delay(compensation_gain);
   } else {
     average_step_.clear();
   }
-  update_model_weights(decision.averaging_rate);
+  update_model_weights();
   optimizer_.assign_buffers(sums, parameters_.weights);
   optimizer_.assign_buffers(sums, model_weights_);
 }
@@ -76,8 +91,11 @@ void WeightUpdater::compensate_delay(double gain) {
   }
 }
 
-void WeightUpdater::update_model_weights(double rate) {
-  const auto decay = static_cast<float>(1 - rate);
+void WeightUpdater::update_model_weights() {
+  const auto step_count =
+      static_cast<double>(std::max<Step>(parameters_.optimizer.step_count - unaveraged_step_count_, 1));
+  const double span = std::max(1 / traits_.averaging_rate, traits_.min_averaged_step_share * step_count);
+  const auto decay = static_cast<float>(1 - 1 / std::min(span, step_count));
   std::ranges::transform(
       parameters_.weights, model_weights_, model_weights_.begin(),
       [decay](float weight, float average) { return weight + decay * (average - weight); });

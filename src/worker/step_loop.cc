@@ -31,9 +31,6 @@ void update_summary(proto::StepSummary& summary, const proto::StepRecord& record
   if (record.has_correction()) {
     *summary.mutable_correction() = record.correction();
   }
-  if (!record.guard_decision().empty()) {
-    summary.set_guard_decision(record.guard_decision());
-  }
   if (!record.metrics().empty()) {
     *summary.mutable_metrics() = record.metrics();
     summary.set_metrics_step(record.step());
@@ -70,8 +67,7 @@ proto::StepSummary summarize_restored_state(const Trainer& trainer) {
   }
   trainer.visit_history([&](const proto::StepRecord& record) { update_summary(summary, record); });
   if (summary.ByteSizeLong() > kMaxSummaryBytes) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "the checkpoint's metrics and guard decision have {} bytes, expected at most {}",
+    throw_error(ErrorCode::kInvalidArgument, "the checkpoint's metrics have {} bytes, expected at most {}",
                 summary.ByteSizeLong(), kMaxSummaryBytes);
   }
   return summary;
@@ -192,11 +188,7 @@ void StepLoop::run_step() {
   Runtime& runtime = context_.runtime;
   const Instant start_time = runtime.get_time();
   const proto::ModelState& state = context_.trainer.get_model_state();
-  if (precedes_rollback(state)) {
-    // Its passes can outlast the timeout of a cancellation or a shutdown, so the steps before them are saved.
-    wait_for_commit(/*is_required=*/true);
-  } else if (const RunControls start_controls = context_.run.get_controls();
-             is_checkpoint_due(start_controls)) {
+  if (const RunControls start_controls = context_.run.get_controls(); is_checkpoint_due(start_controls)) {
     // A shutdown needs a further checkpoint after the pending one, which the rows of further steps would
     // delay.
     wait_for_commit(/*is_required=*/start_controls.is_shutting_down);
@@ -239,9 +231,8 @@ void StepLoop::run_step() {
   // The report shows the step before a receipt can, so a saved step is never ahead of it.
   report_step();
   CheckpointTimer& timer = context_.checkpoint_timer;
-  const bool takes_snapshot =
-      ((requests.checkpoint && !requests.checkpoint_pending) || precedes_rollback(state)) &&
-      (!context_.trainer.is_finished() || is_stop_step(get_step()));
+  const bool takes_snapshot = requests.checkpoint && !requests.checkpoint_pending &&
+                              (!context_.trainer.is_finished() || is_stop_step(get_step()));
   if (takes_snapshot) {
     save_checkpoint(controls, timer.get_elapsed_time() + measurement.step_time);
     context_.rounds.end_round(proto::Round::CHECKPOINTS);

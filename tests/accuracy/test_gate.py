@@ -4,10 +4,16 @@ import numpy as np
 from e2e_support import BINARY
 
 from bench.accuracy.controls import CellGaps, SeedGaps, find_chaotic_steps, list_failures, measure_miss_shares
-from bench.accuracy.gate import APPROXIMATE_SETTINGS, CLASSIFICATION_SEED_OFFSET, Gate, MemoryBudget
+from bench.accuracy.gate import (
+    APPROXIMATE_SETTINGS,
+    CLASSIFICATION_SEED_OFFSET,
+    Gate,
+    MemoryBudget,
+    list_exported_metrics,
+)
 from bench.accuracy.gate_cells import GateCell
 from bench.accuracy.gate_records import RecordStore
-from bench.accuracy.runner import Runner
+from bench.accuracy.runner import Job, Runner
 
 
 def make_gaps(final_gap, earlier_gap=0.0):
@@ -85,3 +91,17 @@ def test_controls_run_first_and_differ_from_their_reference(tmp_path):
     (perturbed_gaps,) = stored.compute_gaps(name, CLASSIFICATION_SEED_OFFSET, ("weights",))
     (mask_gaps,) = stored.compute_gaps(name, CLASSIFICATION_SEED_OFFSET, ("masks",))
     assert all(0 < abs(gap) < 1 for gap in (*perturbed_gaps.values(), *mask_gaps.values()))
+
+
+def test_an_earlier_last_step_has_the_metrics_of_a_job_that_ends_there(tmp_path):
+    runner, graph = Runner(BINARY.parent, tmp_path, None), "skewed-targets:2000:0"
+    assert runner.prepare_graph(graph)
+    settings = {"hidden": 16, "learning_rate": 0.05, "evaluation_interval": 5, **APPROXIMATE_SETTINGS}
+    outcome = runner.run_job(Job(graph, 2, {**settings, "steps": 150}))
+    exported_metrics = list_exported_metrics(outcome)
+    averaged_metrics = {row["step"]: row["metrics"] for row in outcome["evaluations"]}
+    steps_by_choice = {exported_metrics[step] == averaged_metrics[step]: step for step in range(100, 150, 5)}
+
+    assert steps_by_choice.keys() == {False, True}
+    for step in steps_by_choice.values():
+        assert runner.run_job(Job(graph, 2, {**settings, "steps": step}))["metrics"] == exported_metrics[step]

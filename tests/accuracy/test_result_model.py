@@ -10,13 +10,11 @@ from e2e_support import run_halograph, train_graph
 NODE_COUNT = 6000
 NODES = np.arange(NODE_COUNT)
 IS_HELD_OUT = NODES >= 0.7 * NODE_COUNT
-DEFAULT_JOB = ("--model", "gcn", "--hidden", 16, "--rebalance", "off")
-# Without a set start, it would stay synchronous, and never average its weights.
-JOB = (*DEFAULT_JOB, "--synchronous-steps", 128)
+JOB = ("--model", "gcn", "--hidden", 16, "--rebalance", "off", "--exchange", "corrected")
 EVERY_STEP = ("--steps", 300, "--evaluation-interval", 1)
 
 
-def prepare_rare_classes(directory, feature_noise=0.2, label_noise=0.1, held_out_mask="valid_mask"):
+def prepare_rare_classes(directory, held_out_mask="valid_mask"):
     """Five of ten classes have 5 training labels each, so the loss is flat while accuracy rises."""
     random = np.random.default_rng(1)
     labels = NODES % 10
@@ -26,9 +24,8 @@ def prepare_rare_classes(directory, feature_noise=0.2, label_noise=0.1, held_out
     np.savez(
         directory / "graph.npz",
         edge_index=np.stack([np.r_[sources, targets], np.r_[targets, sources]]),
-        features=random.standard_normal((10, 4))[labels]
-        + feature_noise * random.standard_normal((NODE_COUNT, 4)),
-        labels=labels ^ ((labels < 4) & (random.random(NODE_COUNT) < label_noise)),
+        features=random.standard_normal((10, 4))[labels] + 0.2 * random.standard_normal((NODE_COUNT, 4)),
+        labels=labels ^ ((labels < 4) & (random.random(NODE_COUNT) < 0.1)),
         train_mask=~IS_HELD_OUT & ((labels < 5) | (NODES < 50)),
         **{held_out_mask: IS_HELD_OUT},
     )
@@ -38,27 +35,6 @@ def prepare_rare_classes(directory, feature_noise=0.2, label_noise=0.1, held_out
 
 def read_history_values(run, key):
     return [record[key] for record in run.read_history()]
-
-
-@pytest.mark.parametrize(("feature_noise", "label_noise", "seed"), [(0.5, 0, 3), (0.2, 0.1, 2)])
-def test_averaged_model_that_is_learning_rare_classes_is_within_the_limit(
-    tmp_path, feature_noise, label_noise, seed
-):
-    """A result is never behind its average, so the job ends only at the steps where the average misses."""
-    dataset = prepare_rare_classes(tmp_path, feature_noise, label_noise)
-    flags = (*JOB, "--seed", seed)
-    run = train_graph(dataset, tmp_path / "job", 2, *flags, *EVERY_STEP)
-    synchronous = train_graph(dataset, tmp_path / "synchronous", 2, *flags, *EVERY_STEP, "--staleness", 0)
-    default = train_graph(dataset, tmp_path / "default", 2, *DEFAULT_JOB, "--seed", seed, *EVERY_STEP)
-    limits = np.array(read_history_values(synchronous, "validation_accuracy")) - 0.01
-    missed_steps = 1 + np.flatnonzero(read_history_values(run, "validation_accuracy") <= limits)
-
-    assert run.read_summary()["max_staleness"] > 0
-    assert np.all(read_history_values(default, "validation_accuracy") > limits)
-    assert label_noise > 0 or missed_steps.size == 0
-    for step in missed_steps:
-        summary = train_graph(dataset, tmp_path / f"step-{step}", 2, *flags, "--steps", step).read_summary()
-        assert summary["validation_accuracy"] > limits[step - 1]
 
 
 @pytest.fixture(scope="module")
@@ -115,16 +91,17 @@ def test_unaveraged_result_is_replayed_and_changes_no_later_step(dataset, short_
         assert extension.read_summary()[key] == long_run.read_summary()[key]
 
 
-def test_replay_of_an_averaged_result_keeps_the_average(dataset, short_run, lagging_record, tmp_path):
-    """Release 0.3.0 writes such a summary, and so does the export of an unfinished job's last step."""
+def test_replay_of_an_unfinished_job_keeps_the_average(dataset, short_run, lagging_record, tmp_path):
+    """The export of a longer job that is at this step has such a summary."""
     original = shutil.copytree(short_run.path, tmp_path / "original")
     average = {"exported_model": "final", "weights_digest": lagging_record["weights_digest"]}
-    (original / "summary.json").write_text(json.dumps(short_run.read_summary() | average))
+    summary = short_run.read_summary() | average | {"is_finished": False}
+    summary["config"]["steps"] = 300
+    (original / "summary.json").write_text(json.dumps(summary))
 
     summary = train_graph(dataset, tmp_path / "replay", 2, "--replay", original).read_summary()
 
     assert average.items() <= summary.items()
-    assert not summary["digest_comparable"]
 
 
 def test_job_that_reaches_its_target_returns_the_better_weights(dataset, lagging_record, tmp_path):

@@ -10,7 +10,6 @@ from e2e_support import run_halograph
 NODE_COUNT = 6000
 MODEL = ("--model", "gcn", "--input-projection", "--linear-head", "on", "--hidden", 32, "--layers", 5)
 JOB = (*MODEL, "--dropout", 0.3, "--workers", 4, "--threads", 1, "--rebalance", "off")
-LOWEST_FORMATS = ("--precision", "bf16", "--wire-bits", 4)
 
 
 def prepare_tree(directory):
@@ -43,24 +42,15 @@ def train_job(dataset, output_directory, *flags):
     return json.loads((output_directory / "summary.json").read_text())
 
 
-@pytest.mark.parametrize("seed", [3, 7])
-def test_deep_model_on_uncentered_features_has_the_bits_of_its_reference(tmp_path, seed):
-    """The dropout noise of the cut edges keeps this job synchronous, so no step uses a reduced format."""
-    dataset = prepare_tree(tmp_path)
-    variants = {"reference": ("--staleness", 0), "default": (), "lowest": LOWEST_FORMATS}
-    summaries = [
-        train_job(dataset, tmp_path / name, "--seed", seed, *flags) for name, flags in variants.items()
-    ]
-
-    assert len({summary["weights_digest"] for summary in summaries}) == 1
-
-
-def test_deep_model_on_uncentered_features_is_within_the_limit_with_the_lowest_formats(tmp_path):
+@pytest.mark.parametrize(
+    "formats", [("--precision", "mixed"), ("--exchange", "background", "--wire-bits", 4)]
+)
+def test_deep_model_on_uncentered_features_is_within_the_limit_with_the_lowest_formats(tmp_path, formats):
     """Rounding alone moves one seed's accuracy by about a point, so the limit applies to the mean."""
     dataset = prepare_tree(tmp_path)
     gaps = []
     for seed in (1, 2, 3, 7):
-        flags = ("--seed", seed, "--synchronous-steps", 128, *LOWEST_FORMATS)
+        flags = ("--seed", seed, "--synchronous-steps", 128, *formats)
         summary = train_job(dataset, tmp_path / f"job-{seed}", *flags)
         expected = train_job(dataset, tmp_path / f"reference-{seed}", "--seed", seed, "--staleness", 0)
         assert summary["fresh_step_count"] < summary["steps"]

@@ -73,8 +73,11 @@ TEST(JobConfigTest, RoundTripsAndNamesInvalidSettings) {
 
 TEST(JobConfigTest, SettingsSelectTheExchangeScheme) {
   for (const auto& [settings, expected_scheme] : std::vector<std::pair<std::string, std::string>>{
-           {R"({})", "guarded"},
-           {R"({"staleness": 1})", "guarded"},
+           {R"({})", "exact"},
+           {R"({"synchronous_steps": 0})", "corrected"},
+           {R"({"correction": false, "wire_bits": 32})", "background"},
+           {R"({"synchronous_steps": 8, "wire_bits": 32})", "exact"},
+           {R"({"staleness": 1})", "exact"},
            {R"({"staleness": 0})", "exact"},
            {R"({"guard": false})", "background"},
            {R"({"guard": false, "staleness": 3})", "exact"},
@@ -86,6 +89,7 @@ TEST(JobConfigTest, SettingsSelectTheExchangeScheme) {
             "exact"}}) {
     const JobConfig config = parse_job_config(nlohmann::json::parse(settings));
     EXPECT_EQ(format_exchange_scheme(select_exchange_scheme(config)), expected_scheme) << settings;
+    EXPECT_NO_THROW(validate_exchange_settings(config)) << settings;
   }
 }
 
@@ -95,14 +99,21 @@ TEST(JobConfigTest, RefusesSettingsOfAnotherExchange) {
            {"corrected", "wire_bits", 4},
            {"corrected", "correction", false},
            {"corrected", "row_tolerance", 0},
-           {"auto", "row_tolerance", 0.1},
+           {"exact", "wire_bits", 4},
+           {"exact", "correction", false},
+           {"exact", "row_tolerance", 0.1},
+           {"exact", "synchronous_steps", 8},
            {"background", "row_tolerance", 0.1}}) {
     const nlohmann::json object = {{"exchange", exchange}, {name, value}};
-    EXPECT_THAT([&] { parse_job_config(object); }, throws_error(ErrorCode::kInvalidArgument, name));
+    EXPECT_THAT([&] { validate_exchange_settings(parse_job_config(object)); },
+                throws_error(ErrorCode::kInvalidArgument, name));
   }
+  const JobConfig config = {.row_tolerance = 0.1, .guard = false};
+  EXPECT_THAT([&] { validate_exchange_settings(config); },
+              throws_error(ErrorCode::kInvalidArgument, "select exchange background"));
 }
 
-TEST(JobConfigTest, JobsDefaultToReducedFormatsInStaleSteps) {
+TEST(JobConfigTest, JobsDefaultToReducedBackgroundRows) {
   const JobConfig config = resolve_job_config({}, 4);
   EXPECT_EQ(config.precision, "auto");
   EXPECT_EQ(config.wire_bits, 8);

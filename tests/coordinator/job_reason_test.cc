@@ -46,7 +46,8 @@ TEST_F(JobReasonTest, JobWithoutASpareShrinksAtTheAnnouncedTime) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     std::mt19937 random(seed);
     start_job({.steps = 1000, .staleness = random() % 2 == 0 ? 0 : 8});
-    edit_run("a").mutable_summary()->set_has_ended_synchronous_start(true);
+    edit_run("a").mutable_summary()->set_is_fresh(get_job().config.staleness == 0);
+    edit_run("a").mutable_summary()->mutable_applied_settings()->set_steps(1000);
     send_heartbeat("a");
     record_startup(state_, get_job(), 0.25 * static_cast<double>(1 + random() % 40));
     lose_worker("b");

@@ -426,6 +426,8 @@ TEST_F(RunningJobTest, NoMoveRepaysItsCostNearTheEnd) {
 // pause costs 1 s.
 class RebuildCostTest : public RunningJobTest {
  protected:
+  RebuildCostTest() { get_job().config.exchange = "background"; }
+
   bool is_move_started(double first_step_seconds) {
     const Step first_step = get_job().config.steps - 52;
     for (const std::string name : {"a", "b"}) {

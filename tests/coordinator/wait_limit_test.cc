@@ -33,7 +33,9 @@ class WaitLimitTest : public RunningJobTest {
   }
 
   void set_synchronous(bool is_synchronous) {
-    edit_run("a").mutable_summary()->set_has_ended_synchronous_start(!is_synchronous);
+    proto::StepSummary& summary = *edit_run("a").mutable_summary();
+    summary.set_is_fresh(is_synchronous);
+    summary.mutable_applied_settings()->set_steps(get_job().config.steps);
     send_heartbeat("a");
   }
 
@@ -89,14 +91,15 @@ TEST_F(WaitLimitTest, ExpensiveRecoveryWaitsOnlyForTheGracePeriod) {
   EXPECT_EQ(count_seconds_until_shrinking(), 30);
 }
 
-TEST_F(WaitLimitTest, JobThatTheGuardKeepsSynchronousWaitsForTheGracePeriod) {
+TEST_F(WaitLimitTest, JobWithExactRowsWaitsForTheGracePeriod) {
   set_synchronous(true);
   lose_worker("b");
   EXPECT_EQ(count_seconds_until_shrinking(), 30);
 }
 
-TEST_F(WaitLimitTest, JobWithoutStalenessWaitsForTheGracePeriod) {
-  get_job().config.staleness = 0;
+TEST_F(WaitLimitTest, JobWithoutAStepWaitsForTheGracePeriod) {
+  edit_run("a").mutable_summary()->Clear();
+  send_heartbeat("a");
   lose_worker("b");
   EXPECT_EQ(count_seconds_until_shrinking(), 30);
 }

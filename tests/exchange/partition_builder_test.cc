@@ -24,8 +24,8 @@ std::vector<Partition> build_partitions(const MemoryGraph& graph, uint32_t parti
       shards.edge_weights.push_back(static_cast<float>(source));
     }
     partitions[transport.get_partition()] =
-        build_partition({.staleness = staleness}, graph.get_info(), map, std::move(shards),
-                        BlockRouter(transport).get_collective(), pool);
+        build_partition({.exchange = "background", .staleness = staleness}, graph.get_info(), map,
+                        std::move(shards), BlockRouter(transport).get_collective(), pool);
   });
   return partitions;
 }

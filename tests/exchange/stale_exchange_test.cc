@@ -72,7 +72,7 @@ class ExchangeDriver {
  private:
   Partition build_own_partition(const MemoryGraph& graph, int64_t staleness, Transport& transport) {
     const PartitionMap map = graph.make_partition_map(transport.get_partition_count());
-    return build_partition({.staleness = staleness}, graph.get_info(), map,
+    return build_partition({.exchange = "background", .staleness = staleness}, graph.get_info(), map,
                            graph.read_partition(map, transport.get_partition()), router_.get_collective(),
                            pool_);
   }

@@ -41,6 +41,7 @@ struct PassResult {
 
 PassResult run_stale_pass(const JobConfig& config, bool denoises_rows) {
   ModelSpec spec{config, 1, 2};
+  spec.config.exchange = "background";
   spec.recomputes_activations = config.recompute_activations == "on";
   RecordingBoundary boundary;
   ThreadPool pool(1);

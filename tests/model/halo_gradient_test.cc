@@ -28,7 +28,7 @@ class InactiveHaloBoundary final : public IdleBoundary {
 TEST(HaloGradientTest, IncludesTheDropoutMaskButNotTheStaleReluDerivative) {
   constexpr InputNodeId kHaloNode = 41;
   constexpr Step kStep = 3;
-  const ModelSpec spec{{.layers = 2, .hidden = kHiddenWidth, .dropout = 0.5}, 1, 2};
+  const ModelSpec spec{{.layers = 2, .hidden = kHiddenWidth, .dropout = 0.5, .exchange = "background"}, 1, 2};
   LocalGraph graph{.owned_count = 1,
                    .halo_count = 1,
                    .interior_begin = 1,

@@ -160,7 +160,7 @@ TEST_P(IntegerAccuracyTest, GradientOfTrainedWeightsHasTheStatedError) {
       tf32_errors.add_step(
           spec, compute_sage_reference(spec, graph, weights, step, ProductFormat::kTf32).gradient, expected);
     }
-    optimizer->apply_update({fp32_gradient}, 1, state, weights);
+    optimizer->apply_update({fp32_gradient}, state, weights);
   }
 
   fmt::print("| {} | {} | {} | {} |\n", GetParam().name, tf32_errors.format_medians(),

@@ -18,7 +18,7 @@ std::vector<float> run_updates(const JobConfig& config) {
   ThreadPool pool(1);
   const auto optimizer = make_optimizer({config}, pool);
   for (int step = 0; step < 25; ++step) {
-    optimizer->apply_update({std::vector<float>{weights[0], static_cast<float>(step - 3), 0}}, 1, state,
+    optimizer->apply_update({std::vector<float>{weights[0], static_cast<float>(step - 3), 0}}, state,
                             weights);
   }
   EXPECT_EQ(state.step_count, 25);

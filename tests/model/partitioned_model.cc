@@ -118,7 +118,10 @@ class PartitionedModel::Partition final : public StaleBoundary, public FreshBoun
         rows.boundary_rows.push_back(owner_row);
       }
     }
-    model_ = make_model(spec, std::move(graph_), *this, pool_);
+    // Only this exchange allows both kinds of training passes.
+    ModelSpec background_spec = spec;
+    background_spec.config.exchange = "background";
+    model_ = make_model(background_spec, std::move(graph_), *this, pool_);
   }
   Boundary get_boundary() { return {*this, shared_.options.is_fresh ? nullptr : this}; }
   Model& get_model() { return *model_; }

@@ -45,14 +45,14 @@ class PrecisionTest : public testing::TestWithParam<PrecisionCase> {
   std::vector<float> weights_ = make_initial_weights(spec_);
 };
 
-TEST_P(PrecisionTest, AutomaticPrecisionIsInt16InStalePassesOnly) {
+TEST_P(PrecisionTest, OnlyANamedFormatReducesFreshAndStalePasses) {
   const std::vector<float> fresh_gradient = compute_gradient("fp32", /*is_fresh=*/true);
   const std::vector<float> int16_gradient = compute_gradient("int16");
   EXPECT_TRUE(int16_gradient != compute_gradient("fp32"));
   EXPECT_TRUE(compute_gradient("int16", /*is_fresh=*/true) != fresh_gradient);
   for (const char* precision : {"auto", "bf16", "int8"}) {
     EXPECT_TRUE(compute_gradient(precision, /*is_fresh=*/true) == fresh_gradient) << precision;
-    EXPECT_TRUE(compute_gradient(precision) == int16_gradient) << precision;
+    EXPECT_TRUE(compute_gradient(precision) == compute_gradient("fp32")) << precision;
   }
 }
 
@@ -99,7 +99,7 @@ TEST_P(PrecisionTest, UnitsOfVeryDifferentMagnitudesAddNoError) {
   }
 }
 
-// The guard repeats a pass, and a job fails, only if its loss or gradient shows such a value.
+// A corrected pass is repeated, and a job fails, only if its loss or gradient shows such a value.
 TEST_P(PrecisionTest, ANonFiniteFeatureOrWeightGivesANonFiniteLossOrGradient) {
   const auto is_pass_finite = [&](const char* precision) {
     const GradientResult result = make_partitioned_model(precision, true)->compute_gradient(weights_, 0);
@@ -145,14 +145,12 @@ TEST_P(PrecisionTest, TheNoiseOfTheMixedFormatAveragesOutOverSteps) {
   EXPECT_LT(compute_relative_error(mean, expected), 1.4 * mean_error / std::sqrt(kStepCount));
 }
 
-TEST(SelectPrecisionTest, AutoKeepsNarrowModelsAndOtherLayerTypesInFp32) {
+TEST(SelectPrecisionTest, OnlyANamedFormatOfASupportedModelIsReduced) {
   const auto is_reduced = [](const JobConfig& config) {
-    return select_precision({config, 20, 5}, /*is_stale_pass=*/true) != Precision::kFloat32;
+    return select_precision({config, 20, 5}) != Precision::kFloat32;
   };
-  EXPECT_EQ(is_reduced({.hidden = 17, .precision = "auto"}), has_integer_strips());
   EXPECT_FALSE(is_reduced({.hidden = 16, .precision = "auto"}));
   EXPECT_EQ(is_reduced({.hidden = 16, .precision = "int16"}), has_integer_strips());
-  EXPECT_FALSE(is_reduced({.model = "gin", .precision = "auto"}));
   EXPECT_EQ(is_reduced({.model = "gin", .precision = "mixed"}), has_integer_strips());
   EXPECT_FALSE(is_reduced({.model = "gat", .precision = "int16"}));
 }

@@ -156,7 +156,7 @@ TEST_F(SageTrainingTest, MemorizesRandomLabels) {
   OptimizerState state{0, std::vector<float>(weights_.size()), std::vector<float>(weights_.size())};
   const auto optimizer = make_adam(spec_);
   for (Step step = 0; step < 150; ++step) {
-    optimizer->apply_update({model.compute_gradient(weights_, step).gradient}, 1, state, weights_);
+    optimizer->apply_update({model.compute_gradient(weights_, step).gradient}, state, weights_);
   }
   const Metrics metrics = compute_metrics(spec_, model.evaluate_nodes(weights_).sums);
   EXPECT_GT(metrics.at("train_accuracy"), 0.98);

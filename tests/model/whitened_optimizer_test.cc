@@ -42,7 +42,7 @@ struct Training {
     GradientResult sums;
     for (int index = 0; index < step_count; ++index) {
       sums = compute_sums();
-      optimizer->apply_update({sums.gradient, sums.statistics, sums.loss}, 1, state, weights);
+      optimizer->apply_update({sums.gradient, sums.statistics, sums.loss}, state, weights);
     }
     return sums.loss;
   }
@@ -146,7 +146,7 @@ TEST_P(WhitenedModelTest, UpdatesAreBitIdenticalOnEveryInstructionSetAndThreadCo
     run_on_each_instruction_set([&] {
       auto [state, weights] = previous;
       make_optimizer(training.spec, pool)
-          ->apply_update({sums.gradient, sums.statistics, sums.loss}, 1, state, weights);
+          ->apply_update({sums.gradient, sums.statistics, sums.loss}, state, weights);
       EXPECT_TRUE(view_bytes(weights) == view_bytes(training.weights));
       EXPECT_TRUE(view_bytes(state.preconditioner) == view_bytes(training.state.preconditioner));
     });
@@ -201,7 +201,7 @@ TEST(WhitenedOptimizerTest, NormalizesStatisticsByTheirOwnWeightAndIgnoresEmptyO
     }
     OptimizerState state = training.state;
     std::vector<float> weights = training.weights;
-    training.optimizer->apply_update({sums.gradient, sums.statistics, loss}, 1, state, weights);
+    training.optimizer->apply_update({sums.gradient, sums.statistics, loss}, state, weights);
     return state.preconditioner;
   };
   EXPECT_NE(compute_preconditioner(1), training.state.preconditioner);
@@ -230,7 +230,7 @@ double measure_decay(Training& training, double loss) {
   const size_t index = WhiteningLayout(training.spec).maps[0].get_weight_index(0, 0);
   const double previous_weight = training.weights[index];
   training.state.first_moments = zeros;
-  training.optimizer->apply_update({zeros, statistics, loss}, 1, training.state, training.weights);
+  training.optimizer->apply_update({zeros, statistics, loss}, training.state, training.weights);
   return 1 - training.weights[index] / previous_weight;
 }
 

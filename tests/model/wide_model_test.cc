@@ -20,7 +20,7 @@ TEST(WideModelTest, ThreadsGiveTheReferenceGradientAndTheSameUpdate) {
   const auto apply_update = [&](ThreadPool* pool) {
     std::vector<float> updated = weights;
     OptimizerState state{0, std::vector<float>(weights.size()), std::vector<float>(weights.size())};
-    make_adam(spec, pool)->apply_update({gradient}, 1, state, updated);
+    make_adam(spec, pool)->apply_update({gradient}, state, updated);
     return updated;
   };
   ThreadPool pool(3);

@@ -155,37 +155,6 @@ def archive_only_a_discarded_step(evidence, job):
     job.archive_listings[-1]["checkpoints"] = {"step-0000009999-generation-000000": None}
 
 
-@expect_violation(Promise.DAMPING)
-def damp_step_without_guard(evidence, job):
-    job.result["history"][200]["learning_rate_factor"] = 0.99
-    job.result["summary"]["damped_step_count"] = 1
-
-
-@expect_violation(Promise.DAMPING)
-def damp_step_of_synchronous_start(evidence, job):
-    job.submission["config"]["guard"] = True
-    job.result["summary"]["config"]["synchronous_steps"] = "auto"
-    for entry in job.result["history"]:
-        entry.pop("guard_decision", None)
-    job.result["history"][127] |= {"learning_rate_factor": 0.99, "guard_decision": "returns to stale"}
-    job.result["summary"]["damped_step_count"] = 1
-
-
-@expect_violation(Promise.DAMPING)
-def damp_step_of_shortest_synchronous_start(evidence, job):
-    job.submission["config"]["guard"] = True
-    job.result["summary"]["config"]["synchronous_steps"] = "auto"
-    job.result["history"][63]["learning_rate_factor"] = 0.99
-    job.result["summary"]["damped_step_count"] = 1
-
-
-@expect_violation(Promise.DAMPING)
-def forget_learning_rate_factor(evidence, job):
-    job.submission["config"]["guard"] = True
-    job.result["history"][200]["learning_rate_factor"] = 0.9
-    job.result["summary"]["damped_step_count"] = 1
-
-
 @expect_violation(Promise.EVALUATIONS)
 def lose_evaluation(evidence, job):
     del job.result["history"][24]["validation_accuracy"]
@@ -243,35 +212,15 @@ def repeat_step(evidence, job):
 
 
 @expect_violation(Promise.EACH_STEP_ONCE)
-def return_unaveraged_weights_without_lower_loss(evidence, job):
-    train_loss = job.result["history"][-1]["train_loss"]
-    job.result["summary"] |= {"exported_model": "unaveraged", "train_loss": train_loss}
+def return_weights_of_an_earlier_step(evidence, job):
+    digest = job.result["history"][-2]["weights_digest"]
+    job.result["summary"]["weights_digest"] = job.result["model_digest"] = digest
 
 
 @expect_violation(Promise.EACH_STEP_ONCE)
-def return_synchronous_weights_without_speculative_period(evidence, job):
-    job.result["summary"]["exported_model"] = "synchronous"
-
-
-@expect_violation(Promise.REPEATED_STEPS)
-def report_rollback_without_synchronous_weights(evidence, job):
-    job.result["summary"] |= {"discarded_step_count": 32, "digest_comparable": True}
-
-
-def report_synchronous_result_after_move(job):
-    job.result["summary"] |= {"exported_model": "synchronous", "digest_comparable": False}
-    job.result["history"][0] |= {"exchange_mode": "fresh", "guard_decision": "returns to stale"}
-
-
-@expect_violation(Promise.REPEATED_STEPS)
-def return_stale_weights_as_synchronous_after_move(evidence, job):
-    report_synchronous_result_after_move(job)
-    job.synchronous_replay = evidence.find_result("fixed", "synchronous")
-
-
-@expect_violation(Promise.REPEATED_STEPS)
-def drop_synchronous_replay(evidence, job):
-    report_synchronous_result_after_move(job)
+def return_unaveraged_weights_without_higher_accuracy(evidence, job):
+    job.result["summary"] |= {"exported_model": "unaveraged", "weights_digest": "0"}
+    job.result["model_digest"] = "0"
 
 
 @expect_violation(Promise.SAME_DIGEST)

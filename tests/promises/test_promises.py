@@ -12,7 +12,6 @@ import pytest
 from e2e_support import LocalCluster, make_community_graph, prepare_graph, train_graph, wait_until
 from falsifications import CORRECTED_FALSIFICATIONS, FALSIFICATIONS
 from promise_checker.checker import check_evidence
-from promise_checker.checks.coverage import is_stale_default_result
 from promise_checker.checks.traces import check_job_traces
 from promise_checker.evidence import Evidence, load_records
 from promise_checker.local.fault_catalog import FAULTS, REPEATED_JOB_FAULTS
@@ -39,11 +38,7 @@ def check_stale_rows(evidence, job, expects_stale_rows):
         job.result, lambda entry: entry.get("partition_map", {}).get("partition_count") == 1
     )
     has_stale_rows = job.result["summary"]["max_staleness"] > 0
-    # After a numerical change during an automatic start, the guard may decide otherwise than in `reference`.
-    stays_fresh = not job.result["summary"]["digest_comparable"] and any(
-        entry.get("guard_decision", "").startswith("stays fresh") for entry in job.result["history"]
-    )
-    assert has_stale_rows == (first_stale_step < first_single_partition_step and not stays_fresh), job.job_id
+    assert has_stale_rows == (first_stale_step < first_single_partition_step), job.job_id
 
 
 def run_checker(output_directory, *flags, expects_stale_rows=True):
@@ -58,7 +53,7 @@ def run_checker(output_directory, *flags, expects_stale_rows=True):
     return [job.result["summary"] for job in jobs]
 
 
-def check_int16_steps(output_directory):
+def check_reduced_precision(output_directory):
     """The undisturbed job's weights must depend on its precision, so its steps did not fall back to fp32."""
     evidence = Evidence(load_records(output_directory / "records"), 0.001)
     job = next(
@@ -66,7 +61,9 @@ def check_int16_steps(output_directory):
         for job in evidence.jobs.values()
         if (job.submission["label"], job.submission["role"]) == ("fixed", "undisturbed")
     )
-    for precision in ("int16", "fp32"):
+    reduced_precision = job.submission["config"]["precision"]
+    assert reduced_precision in ("int16", "mixed")
+    for precision in (reduced_precision, "fp32"):
         config = job.submission["config"] | {"precision": precision}
         flags = [
             f"--{name.replace('_', '-')}={str(value).lower()}"
@@ -77,7 +74,7 @@ def check_int16_steps(output_directory):
             job.submission["dataset"], output_directory / precision, job.submission["workers"], *flags
         )
         has_same_weights = run.read_summary()["weights_digest"] == job.result["summary"]["weights_digest"]
-        assert has_same_weights == (precision == "int16")
+        assert has_same_weights == (precision == reduced_precision)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -97,23 +94,18 @@ def test_promises_hold_with_int16_and_the_whitened_optimizer(tmp_path):
     flags = ["--workload", "slow-workers", "--config", json.dumps(config)]
     faults = ["kill_worker", "kill_leader", "drain_without_spare", "lose_cache"]
     run_checker(tmp_path / "run", "--no-namespaces", *flags, "--faults", *faults)
-    check_int16_steps(tmp_path / "run")
+    check_reduced_precision(tmp_path / "run")
 
 
-def test_promises_hold_for_jobs_that_stay_synchronous(tmp_path):
-    flags = ["--no-namespaces", "--seed", 2, "--config", json.dumps({"synchronous_steps": "auto"})]
+def test_promises_hold_for_small_default_jobs(tmp_path):
+    flags = [
+        "--no-namespaces",
+        "--seed",
+        2,
+        "--config",
+        json.dumps({"exchange": "auto", "precision": "auto"}),
+    ]
     run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 3, expects_stale_rows=False)
-
-
-def test_promises_hold_for_jobs_whose_automatic_start_ends(tmp_path):
-    flags = ["--no-namespaces", "--workload", "automatic", "--config", json.dumps({"rebalance": False})]
-    run_checker(tmp_path / "run", *flags, "--faults", "kill_worker", "kill_leader")
-
-
-def test_promises_hold_for_default_jobs_that_return_weights_of_stale_steps(tmp_path):
-    flags = ["--no-namespaces", "--workload", "stale-result", "--config", json.dumps({"rebalance": False})]
-    summaries = run_checker(tmp_path / "run", *flags, "--faults", "kill_worker")
-    assert any(map(is_stale_default_result, summaries))
 
 
 def test_promises_hold_for_stale_jobs_with_hubs(tmp_path):
@@ -121,10 +113,12 @@ def test_promises_hold_for_stale_jobs_with_hubs(tmp_path):
     run_checker(tmp_path / "run", *flags, "--faults", "kill_worker", "lose_cache")
 
 
-def test_promises_hold_for_corrected_jobs(tmp_path):
-    flags = ["--no-namespaces", "--workload", "corrected", "--config", json.dumps({"steps": 200})]
+def test_promises_hold_for_corrected_jobs_with_the_mixed_format(tmp_path):
+    # With three layers and dropout, nearly every row is corrected in every step, so keyframes change no age.
+    flags = ["--no-namespaces", "--workload", "main", "--config", json.dumps({"steps": 200, "layers": 4})]
     summaries = run_checker(tmp_path / "run", *flags, "--faults", "kill_worker", "lose_cache", "kill_worker")
     assert all(summary["fresh_step_count"] == 0 for summary in summaries)
+    check_reduced_precision(tmp_path / "run")
     job = next(
         job
         for job in Evidence(load_records(tmp_path / "run/records"), 0.001).jobs.values()
@@ -137,17 +131,12 @@ def test_promises_hold_for_corrected_jobs(tmp_path):
         assert promise in check_job_traces(falsified_job).violations, falsify_job.__name__
 
 
-def test_promises_hold_for_damped_jobs(tmp_path):
-    flags = ["--no-namespaces", "--workload", "damped", "--config", json.dumps({"rebalance": False})]
-    summaries = run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 3)
-    assert any(summary["damped_step_count"] for summary in summaries)
-
-
-def test_promises_hold_with_int16_and_the_guard(tmp_path):
-    flags = ["--no-namespaces", "--workload", "guarded-int16"]
-    summaries = run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 3, "kill_leader")
-    assert all(summary["config"]["guard"] for summary in summaries)
-    check_int16_steps(tmp_path / "run")
+def test_promises_hold_for_background_jobs(tmp_path):
+    flags = ["--no-namespaces", "--workload", "background"]
+    run_checker(
+        tmp_path / "run", *flags, "--faults", "kill_worker", "lose_cache", "kill_worker", "kill_leader"
+    )
+    check_reduced_precision(tmp_path / "run")
 
 
 def test_aborted_pass_does_not_change_the_next_generation(tmp_path):
@@ -158,6 +147,7 @@ def test_aborted_pass_does_not_change_the_next_generation(tmp_path):
 
 def test_checker_reports_each_falsified_record(tmp_path):
     flags = ["--no-namespaces", "--replay-all", "--faults", "pause_worker_briefly"]
+    flags += ["--config", json.dumps({"exchange": "background", "precision": "int16"})]
     run_checker(tmp_path / "run", *flags)
     records = list(load_records(tmp_path / "run/records"))
     # One disturbed job and its references are enough, and keep each check short.
@@ -195,7 +185,7 @@ def test_separate_commands_survive_a_killed_auditor(tmp_path):
 
         def start_recorder(role):
             config = {"steps": 1000, "hidden": 16, "threads": 1, "checkpoint_interval": 50}
-            config |= {"rebalance": False, "trace_rows": True}
+            config |= {"exchange": "corrected", "rebalance": False, "trace_rows": True}
             flags = ["--cluster", cluster.cluster_file, "--dataset", dataset, "--workers", "2"]
             flags += ["--config", json.dumps(config), "--poll-interval", "0.05"]
             return start_command("record", "--role", role, *flags)

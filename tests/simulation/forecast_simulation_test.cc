@@ -37,8 +37,7 @@ std::vector<Scenario> draw_forecast_scenarios(uint64_t seed_count) {
 
 TEST(ForecastSimulationTest, KeepsEveryPromiseUnderFaults) {
   const std::vector<Scenario> scenarios = draw_forecast_scenarios(32);
-  const std::vector<Outcome> outcomes =
-      SeedRunner(GraphKind::kSmall, /*series_step_count=*/100).run_scenarios(scenarios);
+  const std::vector<Outcome> outcomes = SeedRunner(/*series_step_count=*/100).run_scenarios(scenarios);
 
   EventCounts event_counts;
   for (size_t index = 0; index < outcomes.size(); ++index) {

@@ -20,7 +20,6 @@ JobConfig draw_job_config(Random& random) {
           .correction = random.draw_chance(0.8),
           .guard = random.draw_chance(0.5),
           .rebalance = random.draw_chance(0.5),
-          // `auto` is fp32 for the narrow models.
           .precision = random.draw_element<std::string>({"auto", "int16"}),
           .threads = 1,
           .evaluation_interval = random.draw_integer(5, 30),
@@ -31,8 +30,15 @@ JobConfig draw_job_config(Random& random) {
 JobScenario draw_job(Random& random, int cluster_worker_count) {
   JobScenario job{draw_job_config(random),
                   random.draw_chance(0.1) ? 1 : random.draw_integer(2, cluster_worker_count)};
-  // The default synchronous start is longer than these jobs.
-  job.config.synchronous_steps = job.config.guard && job.config.seed % 4 == 0 ? 8 : 0;
+  // This graph is too small for `auto` to select the corrected exchange and the mixed format, but a number of
+  // synchronous steps selects the former. With the guard off, the exchange is background.
+  JobConfig& config = job.config;
+  config.synchronous_steps = config.guard && config.seed % 4 == 0 ? 8 : 0;
+  if (config.guard) {
+    config.wire_bits = 0;
+    config.correction = true;
+    config.precision = config.precision == "int16" && config.model != "gat" ? "mixed" : "auto";
+  }
   job.submitted_step_count = job.config.steps - (random.draw_chance(0.15) ? random.draw_integer(1, 15) : 0);
   return job;
 }
@@ -71,7 +77,6 @@ void aim_faults_at_move(Scenario& scenario, Random& random) {
   JobScenario& job = scenario.jobs[0];
   job.worker_count = scenario.worker_count - (random.draw_chance(0.2) ? 1 : 0);
   job.config.rebalance = true;
-  job.config.guard = false;
   job.config.steps = job.submitted_step_count = 140;
   job.config.checkpoint_interval = random.draw_element<int>({0, 0, 10});
 }

@@ -48,12 +48,6 @@ enum class FaultMix : uint8_t {
   kPlanned,
 };
 
-enum class GraphKind : uint8_t {
-  kSmall,
-  // It has many labels and is learned slowly, so an automatic synchronous start ends.
-  kSlowlyLearned,
-};
-
 enum class Straggler : uint8_t { kNone, kCompute, kNetwork };
 
 // From this seed on, one worker is slow for long enough to be moved, and the first fault hits that move.
@@ -93,8 +87,6 @@ struct JobScenario {
 struct Scenario {
   uint64_t seed = 0;
   Defect defect = Defect::kNone;
-  // The scenarios of one run must agree on it.
-  GraphKind graph_kind = GraphKind::kSmall;
   std::filesystem::path dataset_directory;
 
   int coordinator_count = 0;

@@ -11,7 +11,6 @@
 #include <cstring>
 
 #include "common/parallel.h"
-#include "dataset/npy.h"
 #include "dataset/prepare/prepare.h"
 #include "dataset/road_sensor.h"
 #include "tests/simulation/simulation.h"
@@ -58,52 +57,15 @@ Outcome read_outcome(int descriptor, int exit_status) {
   return parse_outcome(text);
 }
 
-// A node's label is the feature with the largest sum over the nodes two hops upstream.
-void write_slowly_learned_graph(const std::filesystem::path& directory) {
-  constexpr size_t kLabelCount = 50'000;
-  constexpr size_t kFeatureCount = 8;
-  constexpr size_t kEdgeCount = 2 * kLabelCount;
-  Random random(1);
-  std::vector<float> features(kLabelCount * kFeatureCount);
-  std::ranges::generate(features, [&] { return static_cast<float>(random.draw_integer(-500, 500)) / 1e4F; });
-  std::vector<int64_t> edges(2 * kEdgeCount);  // The sources, then the destinations.
-  for (size_t edge = 0; edge < kEdgeCount; ++edge) {
-    edges[edge] = static_cast<int64_t>((edge / 2 + random.draw_integer(1, 39)) % kLabelCount);
-    edges[kEdgeCount + edge] = static_cast<int64_t>(edge / 2);
-  }
-  std::vector<int64_t> labels;
-  std::array<std::vector<int64_t>, 2> splits;
-  for (size_t node = 0; node < kLabelCount; ++node) {
-    std::array<float, kFeatureCount> sums{};
-    for (size_t path = 0; path < 4; ++path) {
-      const size_t source = edges[2 * edges[2 * node + path / 2] + path % 2];
-      std::ranges::transform(sums, std::span(features).subspan(source * kFeatureCount), sums.begin(),
-                             std::plus());
-    }
-    labels.push_back(std::ranges::max_element(sums) - sums.begin());
-    splits[node % 2].push_back(static_cast<int64_t>(node));
-  }
-  std::filesystem::create_directory(directory);
-  write_npy_file(directory / "edge_index.npy", edges, {2, kEdgeCount});
-  write_npy_file(directory / "features.npy", features, {kLabelCount, kFeatureCount});
-  write_npy_file(directory / "labels.npy", labels);
-  write_npy_file(directory / "train_index.npy", splits[0]);
-  write_npy_file(directory / "valid_index.npy", splits[1]);
-}
-
 }  // namespace
 
-SeedRunner::SeedRunner(GraphKind graph_kind, uint64_t series_step_count) {
+SeedRunner::SeedRunner(uint64_t series_step_count) {
   const Child child = start_child([&] {
     const std::filesystem::path input_directory = directory_.get_path() / "input";
-    if (graph_kind == GraphKind::kSmall) {
-      RoadSensorOptions options{
-          .node_count = kNodeCount, .feature_count = 8, .output_directory = input_directory};
-      options.time_step_count = series_step_count;
-      generate_road_sensor_graph(options);
-    } else {
-      write_slowly_learned_graph(input_directory);
-    }
+    RoadSensorOptions options{
+        .node_count = kNodeCount, .feature_count = 8, .output_directory = input_directory};
+    options.time_step_count = series_step_count;
+    generate_road_sensor_graph(options);
     prepare_dataset({.input_path = input_directory, .output_directory = directory_.get_path() / "dataset"});
     exit_with_outcome();
   });

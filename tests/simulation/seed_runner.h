@@ -12,8 +12,8 @@ namespace halograph::simulation {
 
 class SeedRunner {
  public:
-  // Prepares the dataset. With `series_step_count`, the small graph has a series to forecast.
-  explicit SeedRunner(GraphKind graph_kind = GraphKind::kSmall, uint64_t series_step_count = 0);
+  // Prepares the dataset. With `series_step_count`, the graph has a series to forecast.
+  explicit SeedRunner(uint64_t series_step_count = 0);
 
   // In the order of `scenarios`. A single scenario prints its log if `prints_log` is set.
   std::vector<Outcome> run_scenarios(std::vector<Scenario> scenarios, bool prints_log = false);

@@ -20,11 +20,11 @@ const std::vector<std::string> kRequiredEvents = {
     "ambiguous commit applied",
     "ambiguous commit fenced",
     "caches restored",
+    "corrected row read from a checkpoint",
+    "corrected step after a new map",
     "digest after a move or rebuild",
     "digest of the undisturbed run",
     "graph kept in memory",
-    "guard returns to stale",
-    "guard switches to fresh",
     "history continues across a recovery",
     "history piece of an earlier generation",
     "finished job extended",
@@ -64,7 +64,7 @@ std::vector<Scenario> draw_selected_scenarios(uint64_t default_seed_count) {
 // Returns the number of seeds that had each event.
 EventCounts expect_no_violation(const std::vector<Scenario>& scenarios) {
   const std::vector<Outcome> outcomes =
-      SeedRunner(scenarios.front().graph_kind).run_scenarios(scenarios, /*prints_log=*/scenarios.size() == 1);
+      SeedRunner().run_scenarios(scenarios, /*prints_log=*/scenarios.size() == 1);
 
   EventCounts seed_counts;
   EventCounts total_counts;
@@ -159,24 +159,32 @@ TEST(SimulationTest, CorrectedJobsSurviveFaults) {
                  "digest after a move or rebuild", "finished job extended"});
 }
 
-// The formats, the guard and the synchronous start are the defaults.
+// What the defaults are for a large graph.
+JobConfig make_large_job_config(int64_t step_count, int64_t seed) {
+  return {.hidden = 32,
+          .steps = step_count,
+          .seed = seed,
+          .exchange = "corrected",
+          .precision = "mixed",
+          .threads = 1};
+}
+
 TEST(SimulationTest, JobsWithTheDefaultSettingsSurviveFaults) {
   std::vector<Scenario> scenarios = draw_selected_scenarios(8);
   for (Scenario& scenario : scenarios) {
     scenario.jobs.resize(1);
     JobScenario& job = scenario.jobs[0];
-    job.config = {.hidden = 32, .steps = 160, .seed = job.config.seed, .threads = 1};
+    job.config = make_large_job_config(160, job.config.seed);
     job.submitted_step_count = job.config.steps;
     // Without a spare, a long fault or a slow worker changes the partition map.
     job.worker_count = scenario.worker_count;
     scenario.initial_slowdown = scenario.seed % 2 == 0 ? 4 : 1;
     scenario.fault_mix = FaultMix::kAny;
-    scenario.graph_kind = GraphKind::kSlowlyLearned;
     scenario.fault_count = 8;
     scenario.max_fault_interval = scenario.step_time * job.config.steps / job.worker_count;
   }
-  expect_events(scenarios, {"guard returns to stale", "guard returns to stale after a new map",
-                            "row used at the bound", "history continues across a recovery"});
+  expect_events(scenarios, {"corrected step after a new map", "corrected row read from the cache",
+                            "history continues across a recovery"});
 }
 
 // The update checker trains each block on a worker of its own, and refuses a needless new block map.
@@ -321,7 +329,6 @@ std::vector<Scenario> draw_outages(const std::string& fault_kind, Duration durat
     job.worker_count = job_worker_count;
     job.config.staleness = 4;
     job.config.rebalance = true;
-    job.config.guard = false;
     job.config.checkpoint_interval = 10;
     job.config.steps = job.submitted_step_count = 300;
     scenario.step_time = 1s;
@@ -347,17 +354,16 @@ TEST(SimulationTest, PausesOfTwoSecondsReplaceNoMemberOfAJobWithTheDefaultSettin
   scenarios.resize(4);
   for (Scenario& scenario : scenarios) {
     JobScenario& job = scenario.jobs[0];
-    job.config = {.hidden = 32, .steps = 200, .seed = job.config.seed, .threads = 1};
+    job.config = make_large_job_config(200, job.config.seed);
     job.submitted_step_count = job.config.steps;
     job.worker_count += static_cast<int>(scenario.seed % 2);
-    scenario.graph_kind = GraphKind::kSlowlyLearned;
     scenario.step_time = 1s;
     scenario.fault_mix = FaultMix::kBrief;
     scenario.fault_count = 6;
     scenario.delays_faults_until_saved = false;
     scenario.max_fault_interval = 1s;
   }
-  expect_events(scenarios, {"fault: pause of a worker", "row used at the bound"});
+  expect_events(scenarios, {"fault: pause of a worker", "corrected row read from the cache"});
 }
 
 TEST(SimulationTest, CutOfUpToTwoSecondsCausesNoRecovery) {

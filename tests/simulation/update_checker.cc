@@ -151,12 +151,8 @@ void UpdateChecker::check_passes(const std::string& job_id, const proto::ModelSt
   uint32_t partition_count = 0;
   bool has_new_map = false;
   for (const proto::StepRecord& record : state.history()) {
-    if (const std::string& decision = record.guard_decision(); !decision.empty()) {
-      const std::string event = "guard " + decision.substr(0, decision.find(':'));
-      record_event(event);
-      if (has_new_map) {
-        record_event(event + " after a new map");
-      }
+    if (record.has_correction()) {
+      record_event(has_new_map ? "corrected step after a new map" : "corrected step");
     }
     has_new_map |= partition_count > 0 && record.partition_count() > 0;
     partition_count = record.partition_count() > 0 ? record.partition_count() : partition_count;

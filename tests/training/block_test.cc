@@ -40,7 +40,7 @@ std::vector<BlockCase> list_cases() {
           {"Stale", {.hidden = 16, .dropout = 0.2, .guard = false, .precision = "int16"}},
           {"Corrected", {.hidden = 16, .dropout = 0.2, .exchange = "corrected"}},
           {"CorrectedPairs", {.layers = 2, .hidden = 8, .exchange = "corrected"}, /*has_pairs=*/true},
-          {"Guarded", {.model = "gcn", .hidden = 16, .synchronous_steps = 6}},
+          {"LateCorrected", {.model = "gcn", .hidden = 16, .synchronous_steps = 6, .precision = "mixed"}},
           {"Attention", {.model = "gat", .layers = 2, .hidden = 8, .heads = 2, .guard = false}},
           {"Whitened", {.hidden = 16, .optimizer = "whitened", .staleness = 0}},
           {"Pairs", {.layers = 2, .hidden = 8, .guard = false}, /*has_pairs=*/true},

@@ -122,82 +122,34 @@ TEST(ContinuationTest, TheStoppingRuleNeedsAnEvaluationAndFollowsTheDirectionOfI
   }
 }
 
-TEST(ContinuationTest, SelectsTheBestModelOfAWhitenedJobWithEarlyStoppingOrOfAnUndampedSpike) {
-  const JobConfig whitened = {.optimizer = "whitened", .steps = 50, .early_stopping_evaluations = 3};
-  const JobConfig adam = {.steps = 50, .early_stopping_evaluations = 3};
-  ContinuationFacts facts = {.step = 50, .has_best_model = true, .train_loss = 1.3, .best_train_loss = 1};
-  const auto select_model = [&](const JobConfig& config) {
-    return plan_continuation(config, facts).result_model;
+TEST(ContinuationTest, OnlyAWhitenedJobWithEarlyStoppingReturnsItsBestModel) {
+  const auto select_model = [](const JobConfig& config, const Bytes& best_weights = "best") {
+    proto::ModelState state;
+    state.set_best_weights(best_weights);
+    record_result_model({.config = config}, state);
+    return state.result_model();
   };
+  const JobConfig whitened = {.optimizer = "whitened", .early_stopping_evaluations = 3};
   EXPECT_EQ(select_model(whitened), proto::BEST_MODEL);
-  EXPECT_EQ(select_model({.optimizer = "whitened", .steps = 50}), proto::LAST_MODEL);
-  EXPECT_EQ(select_model(adam), proto::LAST_MODEL);
-  facts.stays_synchronous = true;
-  EXPECT_EQ(select_model(adam), proto::BEST_MODEL);
-  facts.train_loss = 1.2;
-  EXPECT_EQ(select_model(adam), proto::LAST_MODEL);
-  facts.train_loss = -45.5;
-  facts.best_train_loss = -45.2;
-  EXPECT_EQ(select_model(adam), proto::LAST_MODEL);
-  facts.has_best_model = false;
-  EXPECT_EQ(select_model(whitened), proto::LAST_MODEL);
+  EXPECT_EQ(select_model(whitened, ""), proto::LAST_MODEL);
+  EXPECT_EQ(select_model({.optimizer = "whitened"}), proto::LAST_MODEL);
+  EXPECT_EQ(select_model({.early_stopping_evaluations = 3}), proto::LAST_MODEL);
 }
 
-TEST(ContinuationTest, SelectsTheUnaveragedModelOnlyIfEveryMeasureIsBetter) {
-  const auto is_selected = [](const FinalScores& scores, bool is_higher_better = true) {
-    const ContinuationFacts facts = {
-        .step = 50, .is_higher_better = is_higher_better, .final_scores = scores};
-    return plan_continuation({.steps = 50}, facts).result_model == proto::UNAVERAGED_MODEL;
-  };
-  const ModelScore average = {.metric = 0.5, .train_loss = 1};
-  EXPECT_TRUE(is_selected({average, {0.6, 0.9}}));
-  EXPECT_FALSE(is_selected({average, {0.6, 1.1}}));
-  EXPECT_FALSE(is_selected({average, {0.5, 0.9}}));
-  EXPECT_FALSE(is_selected({average, {0.4, 0.9}}));
-  EXPECT_TRUE(is_selected({average, {0.4, 0.9}}, /*is_higher_better=*/false));
-  EXPECT_FALSE(is_selected({average, {0.6, 0.9}}, /*is_higher_better=*/false));
-  EXPECT_FALSE(is_selected({average, {.train_loss = 0.9}}, /*is_higher_better=*/false));
-  EXPECT_TRUE(is_selected({{.train_loss = 1}, {.train_loss = 0.9}}));
-  EXPECT_FALSE(is_selected({{.train_loss = 1}, {.train_loss = 1.1}}));
-  EXPECT_FALSE(is_selected({}));
-}
-
-TEST(ContinuationTest, OnlyAFinishedJobWithTheGuardReturnsTheUnaveragedModel) {
-  const ContinuationFacts facts = {.step = 50,
-                                   .metric = 0.5,
-                                   .replay_phase = ReplayPhase::kEnded,
-                                   .has_best_model = true,
-                                   .final_scores = {{0.5, 1}, {0.6, 0.9}}};
-  const auto select_model = [&](const JobConfig& config) {
-    return plan_continuation(config, facts).result_model;
-  };
-  EXPECT_EQ(select_model({.steps = 50}), proto::UNAVERAGED_MODEL);
-  EXPECT_EQ(select_model({.steps = 60, .target_metric = 0.5}), proto::UNAVERAGED_MODEL);
-  EXPECT_EQ(select_model({.steps = 60}), proto::LAST_MODEL);
-  EXPECT_EQ(select_model({.optimizer = "whitened", .steps = 50, .staleness = 0}), proto::LAST_MODEL);
-  EXPECT_EQ(select_model({.optimizer = "whitened", .steps = 50, .guard = false}), proto::LAST_MODEL);
-  EXPECT_EQ(select_model({.optimizer = "whitened", .steps = 50, .early_stopping_evaluations = 3}),
-            proto::BEST_MODEL);
-}
-
-TEST(ContinuationTest, AJobThatEndsInItsSpeculativePeriodReturnsSynchronousWeightsUnlessItReachedATarget) {
-  ContinuationFacts facts = {.step = 50,
-                             .metric = 0.5,
-                             .evaluations_since_best = 3,
-                             .has_best_model = true,
-                             .has_speculative_steps = true};
-  const auto select_model = [&](const JobConfig& config) {
-    return plan_continuation(config, facts).result_model;
-  };
-  EXPECT_EQ(select_model({.steps = 50}), proto::SYNCHRONOUS_MODEL);
-  EXPECT_EQ(select_model({.steps = 60, .early_stopping_evaluations = 3}), proto::SYNCHRONOUS_MODEL);
-  EXPECT_EQ(select_model({.steps = 60, .target_metric = 0.5}), proto::LAST_MODEL);
-  EXPECT_EQ(select_model({.optimizer = "whitened", .steps = 50, .early_stopping_evaluations = 3}),
-            proto::BEST_MODEL);
-  facts.replay_phase = ReplayPhase::kEnded;
-  EXPECT_EQ(select_model({.steps = 60}), proto::LAST_MODEL);
-  facts.repeats_averaged_result = true;
-  EXPECT_EQ(select_model({.steps = 50}), proto::LAST_MODEL);
+TEST(ContinuationTest, AResultThatTheGuardSelectedLastsUntilTheJobIsExtended) {
+  for (const auto model : {proto::BEST_MODEL, proto::UNAVERAGED_MODEL, proto::SYNCHRONOUS_MODEL}) {
+    ModelSpec spec = {.config = {.steps = 50}};
+    proto::ModelState state;
+    state.set_step(50);
+    state.set_result_model(model);
+    *state.mutable_applied_settings() = make_applied_settings(spec.config);
+    continue_from_checkpoint(spec, state);
+    record_result_model(spec, state);
+    EXPECT_EQ(state.result_model(), model);
+    ++spec.config.steps;
+    continue_from_checkpoint(spec, state);
+    EXPECT_EQ(state.result_model(), proto::NO_RESULT);
+  }
 }
 
 // Has a plateau of two evaluations at steps 6 and 8, and its maximum at step 10.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "common/random.h"
 #include "tests/training/hub_graph.h"
@@ -76,7 +77,6 @@ TEST_P(CorrectedJobTest, EveryChannelIsCorrectedWithinItsBounds) {
     }
     EXPECT_THAT(statistics.embedding_bits_per_value(), testing::AllOf(testing::Gt(1), testing::Lt(13)));
     EXPECT_NEAR(record.loss() / expected_losses[record.step() - 1], 1, 0.03);
-    EXPECT_TRUE(record.guard_decision().empty() && record.rate_reduction() == 0);
   }
   EXPECT_THAT(outcome.trace_lines,
               testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::HasSubstr("correct"))));
@@ -164,6 +164,56 @@ TEST(CorrectedExchangeTest, AJobWithoutHiddenHaloRowsIsFresh) {
   }
 }
 
+TEST(CorrectedExchangeTest, TheModelIsTheAverageOfTheOptimizersWeights) {
+  const MemoryGraph graph = make_memory_graph(300);
+  std::vector<double> expected;
+  const auto check_average = [&](Trainer& trainer, Transport& transport) {
+    const proto::ModelState& state = trainer.get_model_state();
+    if (transport.get_partition() > 0 || state.step() == 0) {
+      return;
+    }
+    const std::vector<float> model =
+        load_parameters(make_model_spec({.hidden = 8}, graph.get_info()), state).weights;
+    // The average begins with the first corrected step.
+    ASSERT_EQ(state.training_weights().empty(), state.step() <= 4);
+    if (state.step() <= 4) {
+      expected.assign(model.begin(), model.end());
+      return;
+    }
+    const auto span = static_cast<double>(std::min<Step>(state.step() - 3, 4));
+    for (int index = 0; index < std::ssize(expected); ++index) {
+      expected[index] += (state.training_weights(index) - expected[index]) / span;
+    }
+    EXPECT_THAT(model, testing::Pointwise(testing::DoubleNear(1e-6), expected)) << state.step();
+  };
+  run_job(graph, {.hidden = 8, .steps = 20, .synchronous_steps = 3}, kPartitionCount, check_average);
+}
+
+TEST(CorrectedExchangeTest, TheResultIsTheAverageUnlessTheLastWeightsValidateBetter) {
+  const MemoryGraph graph = make_memory_graph(600);
+  std::set<proto::ResultModel> models;
+  for (Step step_count = 6; step_count < 100; step_count += 8) {
+    const JobConfig config = {
+        .hidden = 8, .steps = step_count, .learning_rate = 0.03, .exchange = "corrected"};
+    const ModelSpec spec = make_model_spec(config, graph.get_info());
+    const proto::ModelState state = run_job(graph, config, kPartitionCount).state;
+    const auto measure_accuracy = [&](std::span<const float> weights) {
+      return finish_job(graph, {.hidden = 8, .steps = 0}, kPartitionCount,
+                        parse_model_state(spec, make_initial_model_state(spec, weights)))
+          .final_metrics()
+          .at("validation_accuracy");
+    };
+    const double average = measure_accuracy(load_parameters(spec, state).weights);
+    const double last = measure_accuracy(std::span(state.training_weights().data(), get_weight_count(spec)));
+
+    EXPECT_EQ(state.result_model(), last > average ? proto::UNAVERAGED_MODEL : proto::LAST_MODEL);
+    EXPECT_EQ(state.final_metrics().at("validation_accuracy"), std::max(last, average));
+    EXPECT_EQ(measure_accuracy(load_result_weights(spec, state)), std::max(last, average));
+    models.insert(state.result_model());
+  }
+  EXPECT_EQ(models.size(), 2);
+}
+
 // The model takes the logarithm of its neighbors' rows, many of which are tiny, and negative once corrected.
 TEST(CorrectedExchangeTest, ANonFinitePassIsRepeatedExactly) {
   using nlohmann::json;
@@ -188,7 +238,8 @@ TEST(CorrectedExchangeTest, ANonFinitePassIsRepeatedExactly) {
   const MemoryGraph graph = make_memory_graph(300, /*max_degree=*/2);
   const proto::ModelState state = run_job(graph, config, kPartitionCount, roll_back_one_step).state;
   EXPECT_THAT(state.history(), testing::Each(testing::Property(&proto::StepRecord::is_fresh, true)));
-  EXPECT_TRUE(state.weights() == run_job(graph, make_reference(config), kPartitionCount).state.weights());
+  EXPECT_TRUE(view_bytes(std::span(state.training_weights().data(), state.training_weights().size())) ==
+              run_job(graph, make_reference(config), kPartitionCount).state.weights());
   JobConfig traced_config = config;
   traced_config.trace_rows = true;
   EXPECT_THAT(run_job(graph, traced_config, kPartitionCount).trace_lines,

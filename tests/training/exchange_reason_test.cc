@@ -11,7 +11,6 @@
 namespace halograph {
 namespace {
 
-using testing::Contains;
 using testing::HasSubstr;
 
 // Returns the reason after each step, having compared it with the modes in the job's history.
@@ -22,9 +21,7 @@ std::vector<std::string> check_reasons(const JobConfig& config, uint32_t partiti
     if (transport.get_partition() == 0) {
       const proto::ModelState& state = trainer.get_model_state();
       summarize_model_state(state, summary);
-      if (state.step() > 0 && !state.history().rbegin()->guard_decision().empty()) {
-        summary.set_guard_decision(state.history().rbegin()->guard_decision());
-      }
+      summary.set_is_fresh(state.step() > 0 && state.history().rbegin()->is_fresh());
       reasons.push_back(describe_exchange_reason(config, partition_count, state.step(), summary));
     }
   };
@@ -46,35 +43,27 @@ std::vector<std::string> check_reasons(const JobConfig& config, uint32_t partiti
 }
 
 TEST(ExchangeReasonTest, FollowsTheSynchronousStart) {
-  const auto reasons =
-      check_reasons({.hidden = 16, .steps = 12, .learning_rate = 1e-3, .synchronous_steps = 8}, 3);
+  const auto reasons = check_reasons(
+      {.hidden = 16, .steps = 12, .learning_rate = 1e-3, .exchange = "background", .synchronous_steps = 8},
+      3);
   EXPECT_EQ(reasons[0], "fresh: no step has filled the caches yet");
   EXPECT_EQ(reasons[1], "fresh until step 9: the job is in its synchronous start");
   EXPECT_EQ(reasons[9], "fresh until step 9: that step fills the caches");
-  EXPECT_THAT(reasons[10], testing::StartsWith("stale until the guard"));
+  EXPECT_THAT(reasons[10], testing::StartsWith("stale until the last step"));
 }
 
-// The leader shrinks a job before its grace period only after that end.
-TEST(ExchangeReasonTest, SummaryShowsTheEndOfTheSynchronousStart) {
-  run_job(make_memory_graph(300), {.hidden = 16, .steps = 12, .learning_rate = 1e-3, .synchronous_steps = 8},
-          3, [](Trainer& trainer, Transport& /*transport*/) {
-            const proto::ModelState& state = trainer.get_model_state();
-            proto::StepSummary summary;
-            summarize_model_state(state, summary);
-            EXPECT_EQ(summary.has_ended_synchronous_start(), state.step() >= 8) << state.step();
-          });
-}
-
-TEST(ExchangeReasonTest, GivesTheCauseAndTheEndOfAnAlarm) {
-  const auto reasons =
-      check_reasons({.hidden = 16, .steps = 160, .learning_rate = 0.2, .synchronous_steps = 8}, 3);
-  EXPECT_THAT(reasons, Contains(testing::MatchesRegex("fresh until step [0-9]+: .*limit.*")));
+TEST(ExchangeReasonTest, FollowsTheExactStepsOfACorrectedJob) {
+  const auto reasons = check_reasons({.hidden = 16, .steps = 8, .synchronous_steps = 5}, 3);
+  EXPECT_EQ(reasons[5], "fresh until step 5: the job is in its synchronous start");
+  EXPECT_THAT(reasons[6], HasSubstr("row_tolerance=0.03"));
 }
 
 TEST(ExchangeReasonTest, NamesWhatKeepsAJobInItsMode) {
-  EXPECT_THAT(check_reasons({.hidden = 16, .steps = 140, .learning_rate = 0.5}, 3).back(),
-              testing::StartsWith("fresh until the last step: a synchronous update raised"));
-  EXPECT_THAT(check_reasons({.hidden = 16, .steps = 4, .guard = false}, 3).back(), HasSubstr("guard is off"));
+  EXPECT_THAT(check_reasons({.hidden = 16, .steps = 4, .exchange = "exact"}, 3).back(),
+              HasSubstr("training rows per update"));
+  EXPECT_THAT(check_reasons({.hidden = 16, .steps = 4}, 3).back(), HasSubstr("an earlier release"));
+  EXPECT_THAT(check_reasons({.hidden = 16, .steps = 4, .guard = false}, 3).back(),
+              HasSubstr("exchange is background"));
   EXPECT_THAT(check_reasons({.hidden = 16, .steps = 4, .guard = false}, 1).back(), HasSubstr("one worker"));
   EXPECT_THAT(check_reasons({.layers = 1, .steps = 4, .guard = false}, 3).back(), HasSubstr("one layer"));
   EXPECT_THAT(check_reasons({.hidden = 16, .steps = 4, .staleness = 3}, 3).back(),

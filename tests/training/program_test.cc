@@ -214,7 +214,7 @@ TEST(ProgramTest, FreshGradientHasTheSameBitsWithEveryStalenessBound) {
     JobConfig config = make_config(ProgramGenerator(seed).generate_program(false).dump(), 1);
     const std::vector<float> expected = compute_moments(graph, config, 3);
     config.staleness = 4 + seed;
-    config.guard = true;
+    config.synchronous_steps = 1;
     EXPECT_EQ(compute_moments(graph, config, 3), expected) << "seed=" << seed;
   }
 }

@@ -316,7 +316,8 @@ TEST_P(RandomJobTest, SynchronousStartHasTheBitsOfSynchronousTrainingWithEverySt
     job.config.staleness = 0;
     const JobOutcome expected = WorkerGroup(job, job.map).run_generation();
     job.config.staleness = generator.draw_element({1, 4, 5, 7, 8, 9, 20, 64});
-    job.config.precision = "auto";
+    job.config.exchange = generator.draw_element({"exact", "corrected", "background"});
+    job.config.synchronous_steps = job.config.steps;
     const JobOutcome outcome = WorkerGroup(job, job.map).run_generation();
     EXPECT_TRUE(outcome.state.first_moments() == expected.state.first_moments());
     EXPECT_TRUE(join_node_outputs(outcome) == join_node_outputs(expected));
@@ -349,6 +350,7 @@ TEST_P(RandomJobTest, RecoveryAfterTheFinalEvaluationIsBitIdentical) {
     config.staleness = generator.draw_element({0, 4, 4, 4});
     config.wire_bits = generator.draw_element({0, 4, 8, 16, 32});
     config.synchronous_steps = generator.draw_element({0, 4});
+    config.exchange = generator.draw_element({"corrected", "background"});
     config.precision = generator.draw_element({"auto", "fp32", "auto", "int16", "int16"});
     config.evaluation_interval = 5;
     const Step snapshot_step = generator.draw_element({2, 4, 5, 9});
@@ -363,7 +365,7 @@ TEST_P(RandomJobTest, DivergenceEndsWithANumericalError) {
     config.learning_rate = generator.draw_element({1e25, 1e30, 1e37});
     config.staleness = generator.draw_element({0, 4});
     config.wire_bits = generator.draw_element({4, 16, 32});
-    config.synchronous_steps = 0;
+    config.exchange = generator.draw_element({"corrected", "background"});
     config.precision = generator.draw_element({"fp32", "int16"});
     config.evaluation_interval = generator.draw_element({1, 1, 5});
     config.metric = job.task != Task::kRegression && generator.draw_chance(2) ? "roc_auc" : "auto";
@@ -382,6 +384,8 @@ TEST(RelayedJobTest, HasTheFreshLossesOfOnePartitionAndRecoversBitIdentically) {
   const JobOutcome outcome = WorkerGroup(job, job.map).run_generation();
   EXPECT_NEAR(outcome.get_losses()[3], run_on_one_partition(job).get_losses()[3], 1e-5);
   EXPECT_GT(outcome.state.history().rbegin()->max_staleness(), 0);
+  expect_identical_recovery(job, /*snapshot_step=*/3, /*replaced_partition=*/0);
+  job.config.exchange = "background";
   expect_identical_recovery(job, /*snapshot_step=*/3, /*replaced_partition=*/0);
 }
 

@@ -47,7 +47,7 @@ MemoryGraph make_graph_with_hub() {
   return graph;
 }
 
-// The second step is stale in a job without the guard, and an evaluation follows it.
+// The second step is stale in a job with cached rows, and an evaluation follows it.
 void expect_estimated_bytes(const MemoryGraph& graph, JobConfig config) {
   config.hidden = 40;
   config.steps = 3;
@@ -71,40 +71,35 @@ void expect_estimated_bytes(const MemoryGraph& graph, JobConfig config) {
       const auto index = static_cast<size_t>(traffic);
       return static_cast<double>(transport.get_sent_byte_counts()[index] - previous_counts[index]);
     };
-    const uint64_t step_bytes =
-        config.guard ? estimate.boundary_bytes_per_fresh_step : estimate.boundary_bytes_per_step;
     // The size of corrections depends on the values.
-    EXPECT_NEAR(get_sent_bytes(TrafficClass::kBoundary) / step_bytes, 1,
+    EXPECT_NEAR(get_sent_bytes(TrafficClass::kBoundary) / estimate.boundary_bytes_per_step, 1,
                 config.exchange == "corrected" ? 0.4 : 0.05);
     EXPECT_NEAR(get_sent_bytes(TrafficClass::kEvaluation) / estimate.boundary_bytes_per_evaluation, 1, 0.05);
-    if (config.guard) {
-      return;  // A checkpoint of the synchronous start has no caches.
-    }
     const Snapshot snapshot = trainer.take_snapshot();
     const auto snapshot_bytes =
         static_cast<double>(snapshot.model_state.size() + snapshot.cache_states[0].size());
-    EXPECT_NEAR(snapshot_bytes / estimate.checkpoint_bytes, 1, 0.1);
+    // The estimate omits the history and its block map, which exceed a tenth of the smallest models.
+    EXPECT_NEAR(snapshot_bytes, estimate.checkpoint_bytes, std::max(0.1 * estimate.checkpoint_bytes, 4096.0));
   });
 }
 
 // The halo is large, so that frame headers and the predictor's samples are a small part of the bytes.
 TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAnEvaluationAndACheckpoint) {
   const MemoryGraph graph = make_graph_with_hub();
-  const std::vector<JobConfig> configs = {
-      {.staleness = 0, .guard = false},
-      {.staleness = 1, .wire_bits = 4, .guard = false},
-      {.wire_bits = 4, .guard = false},
-      {.wire_bits = 4},
-      {.guard = false},
-      {.dropout = 0.1, .exchange = "corrected", .guard = false},
-      {.model = "gat", .dropout = 0.1, .exchange = "corrected", .guard = false},
-      {.layers = 2},
-      {.layers = 5, .guard = false, .precision = "int16"},
-      {.model = "gcn", .layers = 5},
-      {.model = "gin"},
-      {.model = "gat"},
-      {.input_projection = true},
-      {.optimizer = "whitened", .staleness = 0, .guard = false}};
+  const std::vector<JobConfig> configs = {{.staleness = 0},
+                                          {.staleness = 1, .wire_bits = 4, .guard = false},
+                                          {.wire_bits = 4, .guard = false},
+                                          {.wire_bits = 4},
+                                          {.guard = false},
+                                          {.dropout = 0.1, .exchange = "corrected"},
+                                          {.model = "gat", .dropout = 0.1, .exchange = "corrected"},
+                                          {.layers = 2},
+                                          {.layers = 5, .guard = false, .precision = "int16"},
+                                          {.model = "gcn", .layers = 5},
+                                          {.model = "gin"},
+                                          {.model = "gat"},
+                                          {.input_projection = true},
+                                          {.optimizer = "whitened", .staleness = 0}};
   for (size_t index = 0; index < configs.size(); ++index) {
     SCOPED_TRACE(index);
     expect_estimated_bytes(graph, configs[index]);
@@ -129,9 +124,10 @@ TEST(ResourceEstimateTest, DrawsTheSplitOfADatasetWithTooManyFeaturesToRead) {
 
 TEST(ResourceEstimateTest, StaleJobHasMemoryForTheFramesOfItsStartUpPasses) {
   const auto estimate_job = [](int64_t staleness) {
-    const ModelSpec spec = {.config = resolve_job_config({.hidden = 32, .staleness = staleness}, 1),
-                            .feature_count = 32,
-                            .output_count = 32};
+    const ModelSpec spec = {
+        .config = resolve_job_config({.hidden = 32, .exchange = "background", .staleness = staleness}, 1),
+        .feature_count = 32,
+        .output_count = 32};
     const std::vector partitions(4, PartitionSize{.node_count = 100'000, .halo_row_count = 300'000});
     return estimate_resources(spec, partitions[0],
                               make_job_layout({.node_count = 400'000, .train_count = 400'000}, partitions));

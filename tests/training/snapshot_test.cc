@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "kernels/strips.h"
 #include "tests/support/error_matchers.h"
 #include "tests/training/training_job.h"
 #include "training/model_state.h"
@@ -12,10 +11,9 @@ namespace {
 
 class SnapshotTest : public testing::TestWithParam<JobConfig> {
  protected:
-  // The default synchronous start is longer than these jobs.
   static JobConfig get_config() {
     JobConfig config = GetParam();
-    config.synchronous_steps = std::max<int64_t>(config.synchronous_steps, 0);
+    config.exchange = "background";
     return config;
   }
 
@@ -60,104 +58,27 @@ INSTANTIATE_TEST_SUITE_P(
       return fmt::format("Staleness{}Bits{}", info.param.staleness, info.param.wire_bits);
     });
 
-std::string join_guard_decisions(const proto::ModelState& state) {
-  std::string decisions;
-  for (const proto::StepRecord& record : state.history()) {
-    decisions += record.guard_decision();
-  }
-  return decisions;
-}
-
-TEST(GuardSnapshotTest, RestoringAroundTheSwitchToFreshChangesNothing) {
-  const MemoryGraph graph = make_memory_graph(300);
-  int64_t rate_reduction_count = 0;
-  // At these rates, rounding decides whether the guard also reduces the rate.
-  for (const double learning_rate : {0.6, 0.7, 0.8, 0.9}) {
-    SCOPED_TRACE(learning_rate);
-    const JobConfig config = {.hidden = 16,
-                              .steps = 160,
-                              .learning_rate = learning_rate,
-                              .wire_bits = 4,
-                              .synchronous_steps = 0,
-                              .precision = "int16"};
-    const proto::ModelState expected = run_job(graph, config, 3).state;
-    ASSERT_THAT(join_guard_decisions(expected), testing::HasSubstr("switches to fresh"));
-    EXPECT_GT(std::ranges::count_if(expected.history(), &proto::StepRecord::is_fresh), 32);
-    rate_reduction_count += std::ranges::count_if(expected.history(), &proto::StepRecord::rate_reduction);
-    EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
-                serialize_message(expected));
-  }
-  EXPECT_GT(rate_reduction_count, 0);
-}
-
-TEST(GuardSnapshotTest, AutomaticPrecisionStartsWithTheBitsOfFp32AndRestoresAcrossBothSwitches) {
+TEST(BackgroundSnapshotTest, RestoringDenoisedRowsChangesNothing) {
   const MemoryGraph graph = make_memory_graph(900);
-  JobConfig config = {
-      .hidden = 32, .steps = 160, .learning_rate = 0.2, .synchronous_steps = 8, .precision = "fp32"};
-  const JobOutcome fp32_job = run_job(graph, config, 3);
-  config.precision = "auto";
-  const JobOutcome job = run_job(graph, config, 3);
-  ASSERT_THAT(join_guard_decisions(job.state), testing::ContainsRegex("switches to fresh.*returns to stale"));
-  for (int step = 0; step < config.synchronous_steps; ++step) {
-    EXPECT_EQ(job.state.history(step).loss(), fp32_job.state.history(step).loss()) << "step=" << step;
-  }
-  EXPECT_EQ(job.state.weights() != fp32_job.state.weights(), has_integer_strips());
-  EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
-              serialize_message(job.state));
-}
-
-TEST(GuardSnapshotTest, RestoringDenoisedRowsAcrossBothSwitchesChangesNothing) {
-  const MemoryGraph graph = make_memory_graph(900);
-  const JobConfig config = {.hidden = 32, .dropout = 0.5, .steps = 160, .synchronous_steps = 8};
+  const JobConfig config = {
+      .hidden = 32, .dropout = 0.5, .steps = 40, .exchange = "background", .synchronous_steps = 8};
   const proto::ModelState expected = run_job(graph, config, 3).state;
-  ASSERT_THAT(join_guard_decisions(expected), testing::ContainsRegex("switches to fresh.*returns to stale"));
   // With the noise of the masks, the error would exceed 0.5.
   const auto get_error = &proto::StepRecord::cache_error_after_correction;
-  EXPECT_LT(std::ranges::max(expected.history() | std::views::transform(get_error)), 0.25);
+  EXPECT_THAT(std::ranges::max(expected.history() | std::views::transform(get_error)),
+              testing::AllOf(testing::Gt(0), testing::Lt(0.25)));
   EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
               serialize_message(expected));
 }
 
-TEST(GuardSnapshotTest, RestoringAroundTheEndOfAnAutomaticSynchronousStartChangesNothing) {
-  const MemoryGraph graph = make_slowly_learned_graph(20'000);
-  // The start ends at the next multiple of the bound.
-  const JobConfig config = {.hidden = 16, .steps = 150, .staleness = 7};
-  const proto::ModelState expected = run_job(graph, config, 3).state;
-  ASSERT_THAT(expected.history(132).guard_decision(), testing::StartsWith("returns to stale"))
-      << join_guard_decisions(expected);
-  EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
-              serialize_message(expected));
-}
-
-// The job starts with a guard that has just gone fresh, and its rate is too low for staleness to matter.
-TEST(GuardSnapshotTest, RestoringAroundTheReturnToStaleChangesNothing) {
-  const MemoryGraph graph = make_memory_graph(200);
-  const JobConfig config = {.hidden = 16, .steps = 70, .learning_rate = 1e-4, .synchronous_steps = 0};
-  const ModelSpec spec = make_model_spec(config, graph.get_info());
-  proto::ModelState initial_state = parse_model_state(spec, {});
-  initial_state.mutable_accuracy_policy()->mutable_stale_rows()->set_end_step(40);
-  const auto run_from_initial_state = [&](bool rolls_back) {
-    return run_job(graph, config, 2, [&](Trainer& trainer, Transport& transport) {
-      if (trainer.get_model_state().step() == 0) {
-        trainer.start_generation(transport, 1, serialize_message(initial_state), {});
-      } else if (rolls_back) {
-        roll_back_one_step(trainer, transport);
-      }
-    });
-  };
-  const proto::ModelState expected = run_from_initial_state(false).state;
-  ASSERT_THAT(join_guard_decisions(expected), testing::StartsWith("returns to stale"));
-  EXPECT_EQ(expected.history(60).max_staleness(), config.staleness);
-  EXPECT_EQ(expected.history_size(), config.steps);
-  EXPECT_EQ(expected.optimizer_step_count(), config.steps);
-  EXPECT_TRUE(serialize_message(run_from_initial_state(true).state) == serialize_message(expected));
-}
-
-TEST(GuardSnapshotTest, ExtendingAJobGivesTheWeightsOfALongerOne) {
+TEST(BackgroundSnapshotTest, RestoringOrExtendingAJobWithDelayCompensationChangesNoWeight) {
   const MemoryGraph graph = make_memory_graph(300);
-  JobConfig config = {.hidden = 16, .steps = 160, .learning_rate = 0.2, .synchronous_steps = 8};
+  JobConfig config = {
+      .hidden = 16, .steps = 160, .learning_rate = 0.2, .exchange = "background", .synchronous_steps = 8};
   const proto::ModelState expected = run_job(graph, config, 3).state;
-  ASSERT_THAT(join_guard_decisions(expected), testing::ContainsRegex("switches to fresh.*returns to stale"));
+  ASSERT_GT(expected.background().compensation_gain(), 0);
+  EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
+              serialize_message(expected));
   for (const Step step_count : {30, 60, 90, 120}) {
     config.steps = step_count;
     std::vector<Snapshot> snapshots(3);

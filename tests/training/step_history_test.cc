@@ -14,7 +14,7 @@ proto::ModelState make_state(int step_count) {
   proto::ModelState state;
   state.set_step(step_count);
   state.set_weights("before the history");
-  state.set_guard_state("after the history");
+  state.set_release("after the history");
   for (int step = 1; step <= step_count; ++step) {
     proto::StepRecord& record = *state.add_history();
     record.set_step(step);
@@ -82,7 +82,9 @@ TEST(StepHistoryTest, SealsAllRecordsButTheLastAndKeepsTheirTotals) {
     proto::StepRecord& record = *state.add_history();
     record.set_step(step);
     record.set_is_fresh(step % 2 == 0);
-    record.set_guard_decision(step == 2 ? "fresh" : "");
+    if (step == 2) {
+      record.mutable_metrics()->insert({"train_loss", 0.5});
+    }
     if (const std::optional<HistorySegment> segment = history.seal_records(/*min_record_count=*/3, state)) {
       first_steps.push_back(segment->first_step);
       visit_step_records(segment->records,
@@ -97,7 +99,7 @@ TEST(StepHistoryTest, SealsAllRecordsButTheLastAndKeepsTheirTotals) {
   ASSERT_EQ(saved_state.history_size(), 2);
   EXPECT_EQ(saved_state.history(0).step(), 7);
   EXPECT_EQ(saved_state.sealed_history().fresh_step_count(), 3);
-  EXPECT_EQ(saved_state.sealed_history().latest_results().guard_decision(), "fresh");
+  EXPECT_EQ(saved_state.sealed_history().latest_results().step(), 2);
 }
 
 TEST(StepHistoryTest, LargeRecordsDoNotAccumulateInTheModelState) {

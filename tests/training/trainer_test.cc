@@ -61,8 +61,10 @@ TEST(TrainerTest, DegeneratePartitionsTrainLikeOnePartition) {
   EXPECT_THAT(run_job(graph, kSynchronous, map).get_losses(), Pointwise(DoubleNear(2e-5), expected));
   JobConfig stale = kSynchronous;
   stale.staleness = 8;
-  stale.synchronous_steps = 0;
-  EXPECT_THAT(run_job(graph, stale, map).get_losses(), Pointwise(DoubleNear(0.03), expected));
+  for (const char* exchange : {"corrected", "background"}) {
+    stale.exchange = exchange;
+    EXPECT_THAT(run_job(graph, stale, map).get_losses(), Pointwise(DoubleNear(0.03), expected)) << exchange;
+  }
 }
 
 // Without updates or dropout, stale rows equal fresh ones.
@@ -71,7 +73,7 @@ TEST(TrainerTest, StaleGradientOfConstantWeightsIsTheSynchronousOne) {
   JobConfig config = {.hidden = 24, .steps = 12, .learning_rate = 0, .staleness = 0, .precision = "fp32"};
   const auto expected = read_array<float>(run_job(graph, config, 1).state.first_moments());
   config.staleness = 4;
-  config.synchronous_steps = 0;
+  config.exchange = "background";
   config.wire_bits = 32;
   EXPECT_THAT(read_array<float>(run_job(graph, config, 4).state.first_moments()),
               Pointwise(testing::FloatNear(1e-6), expected));
@@ -132,14 +134,15 @@ TEST(TrainerTest, PredictionsGiveTheReportedAccuracy) {
 
 TEST(TrainerTest, EvaluationsDuringTrainingAreCloseToExactOnes) {
   const MemoryGraph graph = make_memory_graph(1000);
-  for (JobConfig config : {kStale, JobConfig{.layers = 2, .steps = 30, .synchronous_steps = 0},
+  for (JobConfig config : {kStale, JobConfig{.layers = 2, .steps = 30, .exchange = "corrected"},
                            JobConfig{.steps = 30, .staleness = 1}}) {
     config.precision = "int16";
     config.wire_bits = 4;
     config.evaluation_interval = 5;
     const double loss = run_job(graph, config, 4).state.history(24).metrics().at("validation_loss");
     config.steps = 25;
-    EXPECT_NEAR(loss, run_job(graph, config, 4).state.final_metrics().at("validation_loss"), 0.005 * loss);
+    EXPECT_NEAR(loss, run_job(graph, config, 4).state.history(24).metrics().at("validation_loss"),
+                0.005 * loss);
   }
 }
 
@@ -167,24 +170,25 @@ TEST(TrainerTest, EveryPartitionSeesTheUnionOfRequests) {
 }
 
 // The squares of these values are beyond the range of fp32.
-TEST(TrainerTest, HugeFeaturesNeedNoRepeatedPassInInt16) {
+TEST(TrainerTest, HugeFeaturesNeedNoRepeatedPassInTheIntegerFormats) {
   MemoryGraph graph = make_memory_graph(200);
   std::ranges::for_each(graph.features, [](float& value) { value *= 1e21F; });
-  JobConfig config = {.steps = 10, .max_gradient_norm = 1, .synchronous_steps = 8, .precision = "fp32"};
+  JobConfig config = {.steps = 10, .max_gradient_norm = 1, .exchange = "corrected"};
   const std::vector<double> expected_losses = run_job(graph, config, 3).get_losses();
-  config.precision = "auto";
-  const JobOutcome outcome = run_job(graph, config, 3, roll_back_one_step);
+  for (const char* precision : {"int16", "mixed"}) {
+    config.precision = precision;
+    const JobOutcome outcome = run_job(graph, config, 3, roll_back_one_step);
 
-  EXPECT_THAT(outcome.state.history(8).guard_decision(), testing::Not(testing::HasSubstr("repeated")));
-  EXPECT_EQ(outcome.get_losses()[8] != expected_losses[8], has_integer_strips());
-  EXPECT_NEAR(outcome.get_losses().back() / expected_losses.back(), 1, 0.01);
+    EXPECT_TRUE(std::ranges::all_of(outcome.state.history(), &proto::StepRecord::has_correction));
+    EXPECT_EQ(outcome.get_losses()[0] != expected_losses[0], has_integer_strips());
+    EXPECT_NEAR(outcome.get_losses().back() / expected_losses.back(), 1, 0.01) << precision;
+  }
 }
 
 TEST(TrainerTest, NonFiniteLossFailsEveryPartitionAndKeepsTheState) {
-  for (const int64_t staleness : {0, 8}) {
+  for (const char* exchange : {"exact", "corrected", "background"}) {
     std::atomic<int> failure_count = 0;
-    const JobConfig config = {
-        .steps = 50, .learning_rate = 1e25, .staleness = staleness, .synchronous_steps = 0};
+    const JobConfig config = {.steps = 50, .learning_rate = 1e25, .exchange = exchange};
     const auto run_until_failure = [&](Trainer& trainer, Transport& transport) {
       trainer.run_step({});
       const Bytes state = trainer.serialize_model_state();

@@ -39,37 +39,6 @@ inline MemoryGraph make_path_graph(uint32_t node_count = 1'000) {
   return graph;
 }
 
-// Each node reads its two predecessors, so 15% of the edges are cut, and a fifth of the rows are cached.
-inline MemoryGraph make_banded_graph(uint32_t node_count) {
-  MemoryGraph graph = make_path_graph(node_count);
-  for (GlobalNodeId node = 2; node < graph.get_node_count(); ++node) {
-    graph.sources[node].push_back(node - 2);
-  }
-  return graph;
-}
-
-// Makes the classes separable, and the features so small that a model is still learning at the end of its
-// synchronous start.
-inline MemoryGraph shrink_features(MemoryGraph graph, float scale) {
-  for (GlobalNodeId node = 0; node < graph.get_node_count(); ++node) {
-    graph.features[node * MemoryGraph::kFeatureCount + graph.classes[node]] += 1;
-  }
-  for (float& feature : graph.features) {
-    feature *= scale;
-  }
-  return graph;
-}
-
-// One class is learned in the first steps, and the others around the end of the synchronous start, so that a
-// default job has the evidence for stale rows with a margin.
-inline MemoryGraph make_slowly_learned_graph(uint32_t node_count) {
-  MemoryGraph graph = shrink_features(make_banded_graph(node_count), /*scale=*/0.005F);
-  for (GlobalNodeId node = 0; node < node_count; ++node) {
-    graph.features[node * MemoryGraph::kFeatureCount] *= 10;
-  }
-  return graph;
-}
-
 // Runs before every step, on every partition.
 using StepHook = std::function<void(Trainer&, Transport&)>;
 

@@ -18,11 +18,30 @@ const ModelSpec kSpec = {.config = {.layers = 1}, .feature_count = 1, .output_co
 // Adam with constant second moments of 1, at rate 1.
 class MomentumOptimizer final : public Optimizer {
  public:
-  void apply_update(const ReducedSums& sums, double /*learning_rate_factor*/, OptimizerState& state,
-                    std::span<float> weights) const override {
+  void apply_update(const ReducedSums& sums, OptimizerState& state, std::span<float> weights) const override {
+    ++state.step_count;
     state.first_moments[0] += 0.1F * (sums.gradient[0] - state.first_moments[0]);
     weights[0] -= state.first_moments[0];
   }
+};
+
+// `optimizer` with a weight average over two steps.
+class AveragingOptimizer final : public Optimizer {
+ public:
+  explicit AveragingOptimizer(std::unique_ptr<Optimizer> optimizer) : optimizer_(std::move(optimizer)) {}
+
+  OptimizerTraits get_traits() const override { return {.averaging_rate = 0.5}; }
+
+  void apply_update(const ReducedSums& sums, OptimizerState& state, std::span<float> weights) const override {
+    optimizer_->apply_update(sums, state, weights);
+  }
+
+  void assign_buffers(const ReducedSums& sums, std::span<float> weights) const override {
+    optimizer_->assign_buffers(sums, weights);
+  }
+
+ private:
+  std::unique_ptr<Optimizer> optimizer_;
 };
 
 // Minimizes a quadratic of the first weight, whose free oscillation has a period of about 14 steps.
@@ -39,7 +58,7 @@ double measure_amplitude_growth(float stale_share, double compensation_gain) {
     gradient[0] = 3 * ((1 - stale_share) * weights[0] + stale_share * stale_weight);
     earlier_weights.pop_front();
     earlier_weights.push_back(weights[0]);
-    updater.apply_update({gradient}, {.compensation_gain = compensation_gain});
+    updater.apply_update({gradient}, compensation_gain);
   }
   return std::ranges::max(earlier_weights) / std::abs(initial_weight);
 }
@@ -53,19 +72,19 @@ TEST(WeightUpdaterTest, CompensationRemovesTheOscillationThatStaleGradientsCause
 }
 
 TEST(WeightUpdaterTest, TheStoredModelIsTheAverageAndTrainingContinuesFromTheLatestWeights) {
-  const std::unique_ptr<Optimizer> optimizer = make_adam(kSpec);
+  const AveragingOptimizer optimizer(make_adam(kSpec));
   proto::ModelState state = parse_model_state(kSpec, {});
   const float initial_weight = load_parameters(kSpec, state).weights[0];
   const std::vector<float> gradient(get_weight_count(kSpec), 1);
-  // Adam's steps have the size of its rate, 0.01.
-  for (const double expected_change : {-0.005, -0.0125, -0.02125}) {
-    WeightUpdater updater(kSpec, *optimizer, state);
-    updater.apply_update({gradient}, {.averaging_rate = 0.5, .compensation_gain = 1});
+  // Adam's steps have the size of its rate, 0.01. The average omits the initial weights.
+  for (const double expected_change : {-0.01, -0.015, -0.0225}) {
+    WeightUpdater updater(kSpec, optimizer, state);
+    updater.apply_update({gradient}, /*compensation_gain=*/1);
     updater.store_state(state);
     EXPECT_NEAR(load_parameters(kSpec, state).weights[0] - initial_weight, expected_change, 1e-6);
   }
   state.add_training_weights(0);
-  EXPECT_THAT([&] { WeightUpdater(kSpec, *optimizer, state); },
+  EXPECT_THAT([&] { WeightUpdater(kSpec, optimizer, state); },
               throws_error(ErrorCode::kCorruption, "training_weights"));
 }
 
@@ -80,11 +99,12 @@ TEST(WeightUpdaterTest, BuffersAreNeitherAveragedNorCompensated) {
                  ["sum_rows", "global", 1, [0]]]})";
   attach_program(spec);
   ThreadPool pool(1);
-  const std::unique_ptr<Optimizer> optimizer = make_optimizer(spec, pool);
-  WeightUpdater updater(spec, *optimizer, parse_model_state(spec, {}));
+  const AveragingOptimizer optimizer(make_optimizer(spec, pool));
+  WeightUpdater updater(spec, optimizer, parse_model_state(spec, {}));
+  updater.apply_update({std::vector<float>{1, 1, 0, 0}});
   for (const float buffer : {1.0F, 100.0F, 2.0F}) {
     updater.apply_update({std::vector<float>{1, 1, buffer, 0}},
-                         {.averaging_rate = 0.5, .compensation_gain = 1});
+                         /*compensation_gain=*/1);
     const std::vector<float>& weights = updater.get_parameters().weights;
     EXPECT_THAT(weights, testing::ElementsAre(testing::_, testing::_, buffer, buffer));
     EXPECT_THAT(std::vector(updater.get_model_weights().begin(), updater.get_model_weights().end()),

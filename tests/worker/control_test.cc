@@ -1,4 +1,3 @@
-#include "tests/training/training_job.h"
 #include "tests/worker/worker_fixture.h"
 #include "worker/step_statistics.h"
 
@@ -76,18 +75,6 @@ TEST_F(WorkerControlTest, DefersADueCheckpointUntilThePreviousOneIsSaved) {
   EXPECT_EQ(get_heartbeat(0).run().receipt().step(), 10);
   commit_step(10);
   EXPECT_GT(wait_for_manifest(wait_for_receipt_after(10)).step(), 50);
-}
-
-TEST_F(WorkerControlTest, AJobThatEndsWithARollbackFirstSavesItsStepsInPlaceOfAPendingCheckpoint) {
-  graph_ = make_slowly_learned_graph(20'000);
-  config_ = resolve_job_config({.hidden = 16, .steps = 140}, 1);
-  config_.checkpoint_interval = 100;
-  start_workers();
-  start_generation();
-  ASSERT_FALSE(wait_for_manifest(139).is_final());
-  EXPECT_EQ(get_heartbeat(0).run().step(), 139);
-  commit_step(139);
-  EXPECT_TRUE(wait_for_manifest(140).is_final());
 }
 
 TEST_F(WorkerControlTest, TheCheckpointOfAMoveReplacesAPendingOne) {

@@ -8,6 +8,7 @@
 #include "cli/arguments/captured_model.h"
 #include "cli/arguments/scheduling_flags.h"
 #include "common/error.h"
+#include "common/exchange_scheme.h"
 #include "common/local_path.h"
 
 namespace halograph {
@@ -174,7 +175,11 @@ std::vector<std::filesystem::path> JobFlags::list_input_files() const {
 
 JobConfig JobFlags::make_config(nlohmann::json settings, bool is_inherited) const {
   complete_program_settings(read_given_settings(), settings, is_inherited);
-  return parse_job_config(settings);
+  JobConfig config = parse_job_config(settings);
+  if (!is_inherited) {
+    validate_exchange_settings(config);
+  }
+  return config;
 }
 
 JobConfig JobFlags::read_config() const { return make_config(read_settings()); }

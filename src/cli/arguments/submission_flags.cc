@@ -59,10 +59,6 @@ void attach_replay_record(Submission& submission) {
       parse_model_state(make_model_spec(submission.config, dataset), submission.initial_model_state);
   state.set_replay_record(submission.replay->record);
   state.set_replay_maps_json(submission.replay->partition_maps.dump());
-  state.set_stopping_rule_step(submission.replay->stopping_rule_step);
-  if (const std::optional<Step> step = submission.replay->averaged_result_step) {
-    state.set_averaged_result_step(*step);
-  }
   submission.initial_model_state = serialize_message(state);
 }
 

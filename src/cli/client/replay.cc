@@ -8,7 +8,6 @@
 #include "cli/json_files.h"
 #include "common/json_parser.h"
 #include "dataset/partition/partition_map_json.h"
-#include "training/accuracy_policy.h"
 #include "training/evaluation_schedule.h"
 #include "training/model_state.h"
 #include "training/replay_record.h"
@@ -44,9 +43,6 @@ void add_history_line(const json& line, Step step, PartitionMap& map, Replay& re
   if (line.contains("participation")) {
     throw_error(ErrorCode::kInvalidArgument,
                 "it has the participation record of a quorum, which only the job's own release can replay");
-  }
-  if (line.value("guard_decision", "") == kStoppingRuleDecision) {
-    replay.stopping_rule_step = step + 1;
   }
   append_replay_step(boost::algorithm::unhex(line.at("weights_digest").get<std::string>()), replay.record);
 }
@@ -141,9 +137,6 @@ Replay read_replay(const std::filesystem::path& run_directory) {
   }
   if (!replay.partition_maps.empty()) {
     replay.partition_maps.back()["end_step"] = step;
-  }
-  if (summary.value("exported_model", "final") == "final") {
-    replay.averaged_result_step = step;
   }
   // The record alone decides where work moves.
   replay.settings.update({{"rebalance", false}, {"archive_directory", ""}});

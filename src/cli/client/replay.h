@@ -3,7 +3,6 @@
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
-#include <optional>
 
 #include "checkpoint.pb.h"
 #include "checkpoint/checkpoint_directory.h"
@@ -18,9 +17,6 @@ struct Replay {
   std::string dataset_checksum;
   int worker_count = 0;  // the largest that the job had
   Bytes record;          // see training/replay_record.h
-  // As in ModelState. The exports of unfinished jobs and of releases before 0.4.0 always have the average.
-  std::optional<Step> averaged_result_step;
-  Step stopping_rule_step = 0;  // as in ModelState
   // All of them, in the form of a submission's partition_maps.
   nlohmann::json partition_maps = nlohmann::json::array();
 };

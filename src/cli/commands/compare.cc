@@ -1,4 +1,5 @@
-// compare: runs a job and its exact synchronous counterparts on the same graph and seeds.
+// compare: runs a job and its synchronous reference on the same graph and seeds.
+#include <array>
 #include <cmath>
 #include <numeric>
 
@@ -16,7 +17,6 @@
 #include "cli/progress_bar.h"
 #include "cli/table.h"
 #include "common/byte_count.h"
-#include "common/exchange_scheme.h"
 #include "model/metrics.h"
 #include "training/trainer.h"
 
@@ -35,23 +35,12 @@ struct CompareFlags {
 
 constexpr std::string_view kJob = "job";
 constexpr std::string_view kSynchronous = "synchronous";
-// Synchronous training with the guard's damping and averaging, which can gain accuracy by themselves.
-constexpr std::string_view kGuardedSynchronous = "guarded-synchronous";
-
-// The last one is the synchronous variant with the job's damping and averaging.
-std::vector<std::string_view> list_variants(const JobConfig& config) {
-  if (select_exchange_scheme(config) == ExchangeScheme::kGuarded) {
-    return {kJob, kSynchronous, kGuardedSynchronous};
-  }
-  return {kJob, kSynchronous};
-}
+constexpr std::array kVariants = {kJob, kSynchronous};
 
 JobConfig make_variant_config(JobConfig config, std::string_view variant) {
   if (variant != kJob) {
-    // With a bound of 1, every row is fresh and the guard stays enabled.
-    config.staleness = variant == kSynchronous ? 0 : 1;
+    config.staleness = 0;
     config.precision = "fp32";
-    config.wire_bits = 32;
   }
   return config;
 }
@@ -108,10 +97,9 @@ double compute_mean(const std::vector<double>& values) {
   return std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size());
 }
 
-// By seed. A positive gap means that the job is worse than `variant`.
-std::vector<double> list_gaps(const nlohmann::json& runs, std::string_view variant,
-                              const SelectionMetric& metric) {
-  std::vector<double> gaps = list_values(runs, variant, metric.key);
+// By seed. A positive gap means that the job is worse than its reference.
+std::vector<double> list_gaps(const nlohmann::json& runs, const SelectionMetric& metric) {
+  std::vector<double> gaps = list_values(runs, kSynchronous, metric.key);
   std::ranges::transform(gaps, list_values(runs, kJob, metric.key), gaps.begin(),
                          [&](double reference, double job) {
                            return metric.is_higher_better ? reference - job : job - reference;
@@ -119,21 +107,20 @@ std::vector<double> list_gaps(const nlohmann::json& runs, std::string_view varia
   return gaps;
 }
 
-nlohmann::json make_report(const nlohmann::json& runs, std::string_view guarded_variant,
-                           const SelectionMetric& metric) {
+nlohmann::json make_report(const nlohmann::json& runs, const SelectionMetric& metric) {
   const auto compute_ratio = [&](const std::string& key) {
     return compute_mean(list_values(runs, kSynchronous, key)) / compute_mean(list_values(runs, kJob, key));
   };
-  const std::vector<double> gaps = list_gaps(runs, kSynchronous, metric);
-  const std::vector<double> guarded_gaps = list_gaps(runs, guarded_variant, metric);
+  const std::vector<double> gaps = list_gaps(runs, metric);
   return {{"metric", metric.key},
           {"job", compute_mean(list_values(runs, kJob, metric.key))},
           {"synchronous", compute_mean(list_values(runs, kSynchronous, metric.key))},
           {"gap", compute_mean(gaps)},
           {"worst_gap", std::ranges::max(gaps)},
-          {"guarded_synchronous", compute_mean(list_values(runs, guarded_variant, metric.key))},
-          {"guarded_gap", compute_mean(guarded_gaps)},
-          {"worst_guarded_gap", std::ranges::max(guarded_gaps)},
+          // Released keys, which repeat the previous three.
+          {"guarded_synchronous", compute_mean(list_values(runs, kSynchronous, metric.key))},
+          {"guarded_gap", compute_mean(gaps)},
+          {"worst_guarded_gap", std::ranges::max(gaps)},
           {"speedup", compute_ratio("job_seconds")},
           {"boundary_bytes_reduction", compute_ratio("boundary_bytes")},
           {"total_bytes_reduction", compute_ratio("total_bytes")},
@@ -155,21 +142,12 @@ void print_report(nlohmann::json report, const SelectionMetric& metric, int seed
   }
   print_table(report.at("runs"), {"variant", "seed", metric.key, "steps", "fresh_step_count", "job_seconds",
                                   "boundary_bytes", "total_bytes"});
-  const auto print_gap = [&](const std::string& key, std::string_view reference) {
-    fmt::print("The job's {} is {} than that of {}", metric.key, describe_gap(report.at(key), metric),
-               reference);
-    if (seed_count > 1) {
-      fmt::print(", and {} in the worst run", describe_gap(report.at("worst_" + key), metric));
-    }
-    fmt::print(".\n");
-  };
-  fmt::print("\n");
-  print_gap("gap", "synchronous training");
-  if (std::ranges::any_of(report.at("runs"), [](const nlohmann::json& run) {
-        return run.at("variant").get<std::string>() == kGuardedSynchronous;
-      })) {
-    print_gap("guarded_gap", "synchronous training with the same damping and averaging");
+  fmt::print("\nThe job's {} is {} than that of synchronous training", metric.key,
+             describe_gap(report.at("gap"), metric));
+  if (seed_count > 1) {
+    fmt::print(", and {} in the worst run", describe_gap(report.at("worst_gap"), metric));
   }
+  fmt::print(".\n");
   fmt::print("Synchronous training takes {:.2f}x the time and sends {:.1f}x the bytes.\n",
              report.at("speedup").get<double>(), report.at("total_bytes_reduction").get<double>());
   if (seed_count == 1) {
@@ -179,11 +157,10 @@ void print_report(nlohmann::json report, const SelectionMetric& metric, int seed
 
 void run_compare_command(const CompareFlags& flags) {
   JobConfig config = flags.job.read_config();
-  const std::vector<std::string_view> variants = list_variants(config);
   const bool keeps_runs = !flags.output_directory.empty();
   if (keeps_runs) {
     for (int index = 0; index < flags.seed_count; ++index) {
-      for (const std::string_view variant : variants) {
+      for (const std::string_view variant : kVariants) {
         check_path_is_unused(get_run_directory(flags, variant, config.seed + index));
       }
     }
@@ -199,13 +176,13 @@ void run_compare_command(const CompareFlags& flags) {
   }
   nlohmann::json runs = nlohmann::json::array();
   for (int index = 0; index < flags.seed_count; ++index, ++config.seed) {
-    for (const std::string_view variant : variants) {
+    for (const std::string_view variant : kVariants) {
       runs.push_back(
           run_variant(environment, dataset.checksum, flags, variant, make_variant_config(config, variant)));
     }
   }
   const SelectionMetric metric = get_selection_metric(make_model_spec(config, dataset));
-  const nlohmann::json report = make_report(runs, variants.back(), metric);
+  const nlohmann::json report = make_report(runs, metric);
   if (keeps_runs) {
     write_json_file(flags.output_directory / "comparison.json", report);
   }

@@ -17,6 +17,7 @@
 #include "dataset/format.h"
 #include "exchange/schedule.h"
 #include "model/architecture.h"
+#include "model/automatic_modes.h"
 #include "program/program.h"
 #include "training/job_map.h"
 #include "training/resource_estimate.h"
@@ -171,7 +172,11 @@ Json compute_plan(const PlanOptions& options) {
                                  : measure_dataset(options.dataset_location, requested_config,
                                                    options.worker_count, options.assignment_directory);
   const DatasetInfo& info = graph.info;
-  const JobConfig config = add_default_layers(make_model_spec(resolve_job_config(requested_config, 1), info));
+  JobConfig config = add_default_layers(make_model_spec(resolve_job_config(requested_config, 1), info));
+  config = resolve_automatic_modes(make_model_spec(config, info));
+  if (graph.blocks.size() > graph.partitions.size()) {
+    config.blocks = std::ssize(graph.blocks);
+  }
   const PlannedJob job = make_planned_job(config, graph, options.skips_timing);
   const std::vector<ResourceEstimate> estimates = estimate_partitions(job.spec, graph);
   const std::vector<ResourceEstimate> recomputing_estimates =

@@ -80,7 +80,9 @@ bool has_settings_of_run(const nlohmann::json& summary, const nlohmann::json& se
   for (const auto& [name, value] : config.items()) {
     const nlohmann::json setting = settings.value(get_flag_name(name), value);
     const bool is_automatic =
-        setting == "auto" || (setting == 0 && (name == "threads" || name == "wire_bits"));
+        setting == "auto" ||
+        (setting == 0 && (name == "threads" || name == "blocks" || name == "wire_bits")) ||
+        (name == "precision" && is_automatic_precision(setting.get<std::string>()));
     if (setting != value && !is_automatic) {
       return false;
     }
@@ -113,11 +115,6 @@ std::vector<SettingChange> list_changed_settings(const nlohmann::json& recorded,
     for (const char* name : {"layers", "hidden", "dropout", "edge_weights"}) {
       previous.erase(get_flag_name(name));
     }
-  }
-  // A series, which only the dataset shows, makes this exchange exact.
-  if (previous.value(get_flag_name("window"), nlohmann::json(0)) != 0 &&
-      recorded.value(get_flag_name("exchange"), "") == "auto") {
-    previous.erase(get_flag_name("staleness"));
   }
   if (may_change_learning_rate) {
     previous.erase(kLearningRateKey);

@@ -15,6 +15,7 @@
 #include "model/constant_baseline.h"
 #include "training/job_map.h"
 #include "training/model_state.h"
+#include "training/score_swing.h"
 #include "training/step_history.h"
 #include "training/step_record_json.h"
 #include "training/step_summary.h"
@@ -49,6 +50,7 @@ nlohmann::json make_summary(const SavedJob& job) {
     add_sealed_record(record, history);
   }
   const auto pass_count = static_cast<double>(std::max<int64_t>(state.scheduled_pass_count(), 1));
+  const uint64_t validation_count = job.description.at("dataset_info").value("validation_count", uint64_t{0});
   nlohmann::json summary = job.description.at("summary");
   summary.update({
       {"job_id", job.job_id},
@@ -71,6 +73,7 @@ nlohmann::json make_summary(const SavedJob& job) {
       {"weights_digest", encode_hex(compute_weights_digest(load_result_weights(job.spec, state)))},
       {"validation_accuracy", nullptr},
       {"test_accuracy", nullptr},
+      {"score_swing", compute_score_swing(history, validation_count)},
       {"selection_metric", get_selection_metric(job.spec).key},
       {"best_step", state.best_weights().empty() ? nullptr : nlohmann::json(state.best_step())},
       {"best_metrics", format_metrics(state.best_metrics())},
@@ -162,6 +165,15 @@ void print_model_warnings(const nlohmann::json& summary) {
   if (!summary.value(selection_metric, nlohmann::json()).is_number()) {
     print_notice("warning: {} is undefined on the {} validation nodes, so it selects no best model",
                  selection_metric, summary.at("dataset_info").value("validation_count", 0));
+  }
+  constexpr double kMaxSilentSwing = 0.01;
+  if (const double swing = summary.value("score_swing", 0.0);
+      swing > kMaxSilentSwing && summary.at("exported_model") != "best") {
+    print_notice(
+        "warning: the validation score fell by {:.1f} points between two of the last evaluations, so the "
+        "result depends on the step at which the job ends; lower --learning-rate, or pass "
+        "--learning-rate-schedule cosine",
+        100 * swing);
   }
   for (const auto& [constant_key, constant_value] : summary.items()) {
     if (!constant_key.starts_with(kConstantMetricPrefix) || !constant_value.is_number()) {

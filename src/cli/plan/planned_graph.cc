@@ -9,6 +9,7 @@
 #include "dataset/partition/pair_counts.h"
 #include "dataset/partition/partition_statistics.h"
 #include "model/architecture.h"
+#include "training/automatic_blocks.h"
 #include "training/job_map.h"
 #include "training/trainer.h"
 
@@ -77,9 +78,14 @@ PlannedGraph measure_dataset(const std::string& location, const JobConfig& reque
                              const std::filesystem::path& assignment_directory) {
   const std::shared_ptr<Dataset> dataset = open_dataset(location);
   // A series makes the model a program, whose hubs are not split.
-  const JobConfig config = dataset->get_info().series
-                               ? make_model_spec(requested_config, dataset->get_info()).config
-                               : requested_config;
+  JobConfig config = dataset->get_info().series
+                         ? make_model_spec(requested_config, dataset->get_info()).config
+                         : requested_config;
+  if (config.blocks == 0) {
+    config.blocks = choose_automatic_blocks(
+        dataset->get_info(), resolve_job_config(config, 1), worker_count,
+        [&](uint32_t count) { return estimate_halo_row_count(*dataset, config, count); });
+  }
   const PartitionMap map = compute_job_map(*dataset, config, worker_count);
   const PartitionMap block_map = get_block_map(map);
   ThreadPool pool(get_core_count());
@@ -141,9 +147,15 @@ PlannedGraph divide_evenly(const GraphSizes& sizes, int worker_count, bool split
 
 }  // namespace
 
-PlannedGraph divide_sizes(const GraphSizes& sizes, const JobConfig& config, int worker_count) {
+PlannedGraph divide_sizes(const GraphSizes& sizes, JobConfig config, int worker_count) {
   if (sizes.info.node_count == 0) {
     throw_error(ErrorCode::kInvalidArgument, "plan needs a dataset, or --nodes and --edges");
+  }
+  if (config.blocks == 0) {
+    config.blocks = choose_automatic_blocks(
+        sizes.info, resolve_job_config(config, 1), worker_count, [&](uint32_t /*block_count*/) {
+          return sizes.halo_rows_per_node * static_cast<double>(sizes.info.node_count);
+        });
   }
   const bool splits_hubs = is_linear_in_neighbors(config);
   PlannedGraph graph =

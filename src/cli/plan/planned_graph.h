@@ -39,6 +39,6 @@ PlannedGraph measure_dataset(const std::string& location, const JobConfig& confi
 
 // Equal blocks, except that the last one has the node of the largest degree. Throws kInvalidArgument
 // without a node count.
-PlannedGraph divide_sizes(const GraphSizes& sizes, const JobConfig& config, int worker_count);
+PlannedGraph divide_sizes(const GraphSizes& sizes, JobConfig config, int worker_count);
 
 }  // namespace halograph

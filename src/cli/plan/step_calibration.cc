@@ -37,7 +37,7 @@ JobConfig make_sample_config(JobConfig config) {
   config.evaluation_interval = config.steps;
   config.learning_rate = 1e-9;
   config.class_weights.clear();
-  config.guard = false;
+  config.synchronous_steps = 0;
   config.threads = 1;
   return config;
 }

@@ -72,7 +72,7 @@ std::string resolve_allowed_path(std::string_view key, const std::filesystem::pa
 }
 
 void require_storable_model(const ModelSpec& spec) {
-  const uint64_t byte_count = bound_state_array_bytes(spec, /*is_speculative=*/false);
+  const uint64_t byte_count = bound_state_array_bytes(spec);
   if (byte_count > kMaxStateArrayBytes) {
     throw_error(ErrorCode::kInvalidArgument,
                 "the model has {} weights, so its checkpoint would need {}, expected at most {}; use fewer "

@@ -10,6 +10,7 @@
 #include "common/api_condition.h"
 #include "common/checksum.h"
 #include "common/cluster_config.h"
+#include "common/exchange_scheme.h"
 #include "common/sweep.h"
 #include "coordinator/api/continuation_facts.h"
 #include "coordinator/api/job_admission.h"
@@ -19,18 +20,21 @@
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_replay.h"
+#include "coordinator/leader/memory_accounting.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replay_segments.h"
 #include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/scheduling_state.h"
 #include "coordinator/leader/state_persistence.h"
+#include "coordinator/leader/worker_pool.h"
 #include "coordinator/policy/replica_policy.h"
 #include "dataset/byte_source.h"
 #include "dataset/input_description.h"
 #include "model/architecture.h"
+#include "model/automatic_modes.h"
 #include "model/metrics.h"
 #include "program/program.h"
-#include "training/accuracy_policy.h"
+#include "training/automatic_blocks.h"
 #include "training/initial_architecture.h"
 #include "training/job_map.h"
 #include "training/trainer.h"
@@ -62,6 +66,7 @@ struct Submission {
   // From the state.
   JobConfig predicted_config;
   proto::JobRecord upload;
+  std::optional<ClusterCapacity> capacity;
 
   // From the dataset.
   std::string dataset_checksum;
@@ -190,6 +195,26 @@ void apply_uploaded_architecture(const DatasetInfo& dataset, Submission& submiss
       resolve_job_config(config, static_cast<int>(submission.predicted_config.threads));
 }
 
+// Returns whether the job gets several blocks per worker, and then sets its layout. It keeps one each unless
+// the cluster has the memory for several without recomputing activations.
+bool plan_automatic_blocks(const Dataset& dataset, Submission& submission, LayoutCache& layouts) {
+  JobConfig& config = submission.predicted_config;
+  config.blocks =
+      choose_automatic_blocks(dataset.get_info(), config, submission.worker_count,
+                              [&](uint32_t count) { return layouts.get_halo_row_count(config, count); });
+  if (config.blocks == 0) {
+    return false;
+  }
+  submission.layout = layouts.plan_layout(config, layouts.get_default_map(config, submission.worker_count));
+  const ClusterCapacity& capacity = submission.capacity.value();
+  if (capacity.count_fitting_workers(get_memory_demand(submission.layout, /*recomputes_activations=*/false)) <
+      std::min<size_t>(submission.worker_count, capacity.get_worker_count())) {
+    config.blocks = 0;
+  }
+  submission.config.blocks = config.blocks;
+  return config.blocks > 0;
+}
+
 void plan_submission(const Dataset& dataset, Submission& submission, LayoutCache& layouts) {
   const DatasetInfo& info = dataset.get_info();
   if (submission.upload_id.empty()) {
@@ -202,7 +227,12 @@ void plan_submission(const Dataset& dataset, Submission& submission, LayoutCache
   } else if (!is_checkpoint_upload(submission)) {
     apply_uploaded_architecture(info, submission);
   }
-  submission.config = make_model_spec(submission.config, info).config;
+  // A continuation and a replay have the settings of a job that was admitted.
+  if (!is_checkpoint_upload(submission) && submission.partition_maps.empty()) {
+    validate_exchange_settings(submission.config);
+  }
+  submission.config = resolve_automatic_modes(make_model_spec(submission.config, info));
+  submission.predicted_config = resolve_automatic_modes(make_model_spec(submission.predicted_config, info));
   validate_job_for_dataset(submission.config, info);
   const proto::Manifest& manifest = submission.upload.upload_manifest();
   if (is_checkpoint_upload(submission)) {
@@ -216,12 +246,17 @@ void plan_submission(const Dataset& dataset, Submission& submission, LayoutCache
   }
   if (submission.config.steps > 0) {
     submission.notes = describe_unused_settings(make_model_spec(submission.config, info));
+    std::ranges::move(describe_unused_exchange_settings(submission.config),
+                      std::back_inserter(submission.notes));
   }
   submission.dataset_checksum = info.checksum;
   submission.selection_metric = get_selection_metric(make_model_spec(submission.config, info));
   // A continuation or a replay may be of a job that has outgrown its blocks, and an inference inherits them.
   if (!is_checkpoint_upload(submission) && submission.partition_maps.empty() && submission.config.steps > 0) {
     require_block_per_worker(submission.config, submission.worker_count);
+    if (submission.config.blocks == 0 && plan_automatic_blocks(dataset, submission, layouts)) {
+      return;
+    }
   }
   const PartitionMap& default_map =
       layouts.get_default_map(submission.predicted_config, submission.worker_count);
@@ -260,14 +295,13 @@ void complete_from_state(ClusterState& state, const ApiCall& call, Submission& s
   if (!submission.upload_id.empty()) {
     submission.upload = get_upload(state, submission.upload_id, call.get_caller().name()).record;
   }
-  JobConfig planned_config = submission.config;
   if (is_checkpoint_upload(submission)) {
     const JobConfig saved_config =
         parse_job_config(json::parse(submission.upload.upload_manifest().config_json()));
     submission.config = merge_checkpoint_config(submission.config, saved_config);
-    planned_config = bound_learning_rate(submission.config, saved_config);
   }
-  submission.predicted_config = predict_resolved_config(state, planned_config, submission.worker_count);
+  submission.capacity.emplace(state);
+  submission.predicted_config = predict_resolved_config(state, submission.config, submission.worker_count);
 }
 
 const std::string& get_expected_checksum(const Submission& submission) {

@@ -13,9 +13,7 @@
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/scheduling_state.h"
-#include "training/accuracy_policy.h"
 #include "training/job_map.h"
-#include "training/trainer.h"
 
 namespace halograph {
 namespace {
@@ -74,11 +72,6 @@ Resumption plan_resumption(ApiCall& call, const Resumption& resumption) {
             layout = make_layout(
                 dataset, request.predicted_config,
                 compute_job_map(dataset, request.config, request.worker_count, layout.partition_map()));
-          } else if (may_speculate(make_model_spec(request.predicted_config, dataset.get_info()))) {
-            // The layout may be of settings that needed no memory for a rollback.
-            layout =
-                make_layout(dataset, request.predicted_config, decode_partition_map(layout.partition_map()),
-                            /*targets=*/{}, layout.replay_state_bytes());
           }
         };
         std::string& location = *record.mutable_dataset_location();
@@ -142,8 +135,7 @@ ApiResponse handle_resume_job(ApiCall& call) {
         .worker_count = static_cast<uint32_t>(worker_count.value_or(job.record.requested_worker_count())),
         .sets_archive = archive_directory.has_value(),
         .unarchived_manifest = archive_directory ? job.manifest : std::nullopt};
-    resumption.predicted_config =
-        predict_resolved_config(state, bound_learning_rate(config, job.config), resumption.worker_count);
+    resumption.predicted_config = predict_resolved_config(state, config, resumption.worker_count);
     resumption.record.set_dataset_location(dataset_location.value_or(job.record.dataset_location()));
     if (is_replay(job.record)) {
       require_unchanged_replay(job, resumption);

@@ -35,11 +35,11 @@ double compute_peak_rate(const ClusterState& state, const Job& job) {
 
 // A vector holds twice as many 16-bit values as fp32 ones. The mixed format has four times as many in the
 // backward pass, which is two thirds of the work.
-double get_relative_rate(const JobConfig& config, Round::Phase phase) {
+double get_relative_rate(const JobConfig& config) {
   if (config.precision == "mixed") {
     return 3;
   }
-  return config.precision == "int16" || (config.precision == "auto" && phase == Round::CACHED_PASSES) ? 2 : 1;
+  return config.precision == "int16" ? 2 : 1;
 }
 
 RoundContext make_round_context(const ClusterState& state, const Job& job) {
@@ -61,7 +61,7 @@ RoundContext make_round_context(const ClusterState& state, const Job& job) {
     context.arithmetic_seconds[phase] = rate > 0 ? multiply_add_count / rate : 0;
   };
   for (const Round::Phase phase : {Round::EXACT_PASSES, Round::CACHED_PASSES}) {
-    set_work(phase, layout.multiply_adds_per_step(), peak_rate * get_relative_rate(job.config, phase));
+    set_work(phase, layout.multiply_adds_per_step(), peak_rate * get_relative_rate(job.config));
   }
   for (const Round::Phase phase : {Round::EVALUATIONS, Round::RESULTS}) {
     set_work(phase, layout.multiply_adds_per_evaluation(), peak_rate);

@@ -15,12 +15,8 @@ void update_condition_time(Instant& start_time, bool is_present, Instant now) {
   start_time = is_present ? std::min(start_time, now) : kNoDeadline;
 }
 
-void record_summary(ClusterState& state, Job& job, const proto::RunReport& report) {
+void record_summary(Job& job, const proto::RunReport& report) {
   const proto::StepSummary& summary = report.summary();
-  if (!summary.guard_decision().empty() &&
-      summary.guard_decision() != job.record.summary().guard_decision()) {
-    add_job_event(state, job, "guard: " + summary.guard_decision());
-  }
   *change_record_in_memory(job).mutable_summary() = summary;
   for (const auto& [step, point] : report.history()) {
     if (step > job.history_step) {
@@ -130,7 +126,7 @@ void apply_run_report(ClusterState& state, const Worker& worker, proto::RunRepor
   record_storage_errors(state, job, status, report);
   report.clear_receipt();
   if (report.has_summary()) {
-    record_summary(state, job, report);
+    record_summary(job, report);
     report.clear_history();
   }
   if (report.rebuilt_caches()) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/exchange_scheme.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/preemption.h"
 #include "coordinator/leader/recovery_cost.h"
@@ -14,9 +13,10 @@ namespace {
 
 // A job that is still exact may be sensitive to the rounding of another block map.
 bool tolerates_numerical_change(const Job& job) {
-  return job.record.is_generation_running() && job.config.rebalance &&
-         select_exchange_scheme(job.config) != ExchangeScheme::kExact &&
-         job.record.summary().has_ended_synchronous_start();
+  const proto::StepSummary& summary = job.record.summary();
+  // Only the summary of a step has applied settings.
+  return job.record.is_generation_running() && job.config.rebalance && summary.has_applied_settings() &&
+         !summary.is_fresh();
 }
 
 bool keeps_blocks(const Job& job, size_t worker_count) {

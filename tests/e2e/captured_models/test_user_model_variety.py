@@ -205,18 +205,6 @@ def test_layer_has_the_outputs_and_gradients_of_pytorch(name, dataset, run_job, 
     assert_first_step(run, module, compute_cross_entropy(module))
 
 
-def test_pass_whose_cached_rows_give_no_finite_gradient_is_repeated(dataset, run_job, tmp_path):
-    """The root of a power mean has no derivative at 0, to which the codec rounds small values."""
-    torch.manual_seed(0)
-    aggregation = layers.aggr.PowerMeanAggregation(p=2.5)
-    module = layers.GraphSAGE(DATA.num_features, 32, 3, CLASS_COUNT, aggr=aggregation, act="leaky_relu")
-    flags = ("--model", halograph.export_model(module, DATA, tmp_path), "--steps", 10, "--threads", 1)
-    run = run_job(dataset, *flags, "--synchronous-steps", 8)
-
-    assert "repeated with fresh rows" in run.read_history()[8]["guard_decision"]
-    assert run.read_losses() == run_job(dataset, *flags, "--staleness", 0).read_losses()
-
-
 class FeatureWeightedConv(layers.GCNConv):
     def forward(self, x, edge_index, edge_attr):
         return super().forward(x, edge_index, edge_attr[:, 0].abs())

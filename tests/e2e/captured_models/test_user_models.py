@@ -277,17 +277,17 @@ def test_large_program_resumes_and_replays(dataset, shared_cluster, run_job, tmp
     assert "needs --model DIR" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="plan assumes stale steps under the guard")
-def test_planned_step_of_a_captured_model_is_synchronous(tmp_path):
+def test_planned_step_of_a_large_captured_model_is_corrected(tmp_path):
     model = halograph.export_model(
         geometric.nn.GraphSAGE(DATA.num_features, 64, 8, CLASS_COUNT), DATA, tmp_path
     )
     sizes = ("--nodes", 10**8, "--edges", 10**9, "--features", DATA.num_features, "--classes", CLASS_COUNT)
     command = ("plan", *sizes, "--workers", 64, "--threads", 64, "--model", model, "--json", "--skip-timing")
-    default_plan, exact_plan = (
-        json.loads(run_halograph(*command, *flags).stdout) for flags in ((), ("--staleness", 0))
+    default_plan, corrected_plan = (
+        json.loads(run_halograph(*command, *flags).stdout) for flags in ((), ("--exchange", "corrected"))
     )
-    assert default_plan["step_seconds"] == pytest.approx(exact_plan["step_seconds"], rel=0.1)
+    assert (default_plan["exchange"], default_plan["precision"]) == ("corrected", "fp32")
+    assert default_plan == corrected_plan
 
 
 def test_planned_memory_has_no_term_of_edges_times_width(tmp_path):

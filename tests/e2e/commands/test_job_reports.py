@@ -73,7 +73,7 @@ def test_a_cancellation_outlasts_the_leader_and_ends_when_it_cannot_save(
     victim, staleness, start_cluster, small_dataset
 ):
     cluster = start_cluster("--failure-timeout", 600, machines=3)
-    # The guard makes some early steps fresh, and the survivors of such a step can save it.
+    # The survivors of a corrected job can save a keyframe.
     job = EndlessJob(cluster, small_dataset, 3, "--guard", "off", "--staleness", staleness)
     job.advance_steps(10)
     cluster.pause_process("worker-1")

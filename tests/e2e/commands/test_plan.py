@@ -133,14 +133,15 @@ def test_plan_from_sizes_gives_the_largest_hub_to_one_worker():
 
 
 def test_plan_counts_the_memory_of_connections():
-    def plan_tls_bytes(worker_count):
+    def plan_tls_bytes(worker_count, exchange="background"):
         sizes = ["--nodes", 20_000 * worker_count, "--edges", 400_000 * worker_count]
-        flags = [*sizes, "--workers", worker_count, "--hidden", 32]
+        flags = [*sizes, "--workers", worker_count, "--hidden", 32, "--exchange", exchange]
         return run_plan(*flags)["memory_bytes"] - run_plan(*flags, "--loopback")["memory_bytes"]
 
     assert plan_tls_bytes(1) == 0
     # Relaying keeps the connections far below one per worker.
     assert 0 < plan_tls_bytes(64) < plan_tls_bytes(1000) < 5 * plan_tls_bytes(64)
+    assert 0 < plan_tls_bytes(1000, "corrected") < 5 * plan_tls_bytes(64, "corrected")
 
 
 @pytest.mark.parametrize(("node_count", "file_name"), [(500, "parts.txt"), (40_000, "parts.npy")])

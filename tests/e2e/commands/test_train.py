@@ -54,15 +54,6 @@ def undisturbed_digest(small_dataset, tmp_path_factory):
     return train_graph(small_dataset, tmp_path_factory.mktemp("undisturbed"), 2, *LONG_JOB).read_digest()
 
 
-def test_reports_the_steps_whose_learning_rate_the_guard_lowered(small_dataset, tmp_path):
-    flags = ("--model", "gcn", "--layers", 4, "--hidden", 16, "--learning-rate", 0.2)
-    run = train_graph(small_dataset, tmp_path / "run", 2, *flags, "--synchronous-steps", 0)
-
-    factors = [step["learning_rate_factor"] for step in run.read_history() if "learning_rate_factor" in step]
-    assert run.read_summary()["damped_step_count"] == len(factors) > 0
-    assert all(0.249 < factor < 1 for factor in factors)
-
-
 def test_writes_a_complete_run_directory_and_leaves_no_process(small_graph, tmp_path):
     run = train_graph(
         small_graph.write_files(tmp_path / "input"),
@@ -79,7 +70,7 @@ def test_writes_a_complete_run_directory_and_leaves_no_process(small_graph, tmp_
     summary, history = run.read_summary(), run.read_history()
     assert [record["step"] for record in history] == list(range(1, 61))
     assert summary["steps"] == summary["optimizer_step_count"] == summary["config"]["steps"] == 60
-    assert summary["max_staleness"] == max(record["max_staleness"] for record in history) == 8
+    assert summary["max_staleness"] == max(record["max_staleness"] for record in history) == 7
     assert summary["fresh_step_count"] == sum(record["exchange_mode"] == "fresh" for record in history)
     assert summary["recovery_count"] == summary["rebalance_count"] == summary["cache_rebuild_count"] == 0
     assert summary["digest_comparable"] is True

@@ -16,7 +16,7 @@ RULES = {
         "early_stopping",
         "best",
     ),
-    "target": (("--target-metric", 0.9, "--learning-rate", 0.003), 1000, "target_metric", "final"),
+    "target": (("--target-metric", 0.9, "--learning-rate", 0.003), 1000, "target_metric", "unaveraged"),
 }
 # It is no multiple of the evaluation interval, and precedes each early stop.
 FIRST_STEP_COUNT = 11
@@ -129,5 +129,7 @@ def test_each_route_has_the_undisturbed_result(undisturbed_job, run_route, jobs,
         scored = jobs.export_job(get_job_id(run), "--scores")
         assert scored.read_digest() == run.read_digest()
         assert_describes_its_weights(scored, small_graph)
-    assert best.read_digest() == run.read_history()[summary["best_step"] - 1]["weights_digest"]
+    is_result_best = model == "unaveraged" and summary["best_step"] == summary["steps"]
+    best_record = summary if is_result_best else run.read_history()[summary["best_step"] - 1]
+    assert best.read_digest() == best_record["weights_digest"]
     assert_describes_its_weights(best, small_graph)

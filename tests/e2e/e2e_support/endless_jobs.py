@@ -9,7 +9,9 @@ from .run_directory import RunDirectory
 
 
 class EndlessJob:
-    """`flags` are further job flags. The job is stale at once, so that early faults meet its caches."""
+    """`flags` are further job flags. The job is corrected, as a large one is, unless they imply another
+    exchange. So early faults meet its caches.
+    """
 
     def __init__(self, cluster: LocalCluster, dataset: Path, workers: int, *flags: object) -> None:
         self.cluster = cluster

@@ -335,22 +335,21 @@ def test_one_straggler_among_1000_partitions_is_marked(browser, mock_coordinator
     assert get_column(browser, "#partition-table", "Partition")[:2] == ["999", "998"]
 
 
-def test_regression_job_shows_its_error_and_guard_decisions(browser, mock_coordinator):
+def test_regression_job_shows_its_error_events_and_exchange_reason(browser, mock_coordinator):
     job_path = f"/v1/jobs/{JOB_ID}"
-    decision = "switches to fresh: the cache error is high"
+    event = "generation 2 starts at step 100"
     mock_coordinator.progress.update(exchange_mode="fresh", metrics={"validation_mae": 2.5})
-    mock_coordinator.progress.update(guard_decision=decision, exchange_reason="fresh until step 300")
+    mock_coordinator.progress.update(exchange_reason="fresh until step 300")
     mock_coordinator.progress["selection_metric"] = "validation_mae"
-    mock_coordinator.replies[f"{job_path}/logs"]["events"] = [{"time": 1e9, "message": f"guard: {decision}"}]
+    mock_coordinator.replies[f"{job_path}/logs"]["events"] = [{"time": 1e9, "message": event}]
     mock_coordinator.replies[f"{job_path}/history"]["history"] = [
         {"step": 200, "loss": None, "validation_mae": 2.5, "exchange_mode": "fresh"}
     ]
     sign_in(browser, mock_coordinator.url, "token", JOB_ID)
     browser.wait_for_text("#metric-chart .legend", "validation 2.5")
     browser.wait_for_text("#metric-chart .legend", "fresh steps")
-    browser.wait_for_text("#events li", decision)
+    browser.wait_for_text("#events li", event)
     browser.wait_for_text("#exchange", "fresh until step 300")
-    assert decision not in browser.get_texts("#exchange")[0]
     browser.wait_for_text("#loss-chart", "No values")
     assert (get_fact(browser, "Validation MAE"), get_fact(browser, "Exchange")) == ("2.5", "fresh")
 

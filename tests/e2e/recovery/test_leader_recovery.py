@@ -79,7 +79,7 @@ def test_results_are_copied_again_after_each_lost_disk(start_cluster, small_data
 
 def test_caches_are_rebuilt_when_both_replicas_are_gone(start_cluster, small_dataset, tmp_path):
     cluster = start_cluster(machines=2)
-    # The guard makes some early steps fresh, and their checkpoints need no rebuild.
+    # The checkpoint of a corrected job's keyframe needs no rebuild.
     job = EndlessJob(cluster, small_dataset, 2, "--guard", "off")
     job.advance_steps(20)
     saved_step = job.save_checkpoint()["saved_step"]

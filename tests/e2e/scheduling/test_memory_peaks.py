@@ -184,6 +184,36 @@ def test_host_admits_a_job_whose_partitions_fit_together(start_cluster, request,
     assert sum(list_peak_bytes(cluster)) <= total_bytes
 
 
+@pytest.mark.private_namespaces
+def test_large_job_gets_the_planned_blocks_only_if_they_fit(start_cluster, request, tmp_path):
+    run_halograph(
+        "generate", "road-sensor", "--nodes", 1_000_000, "--features", 8, "--output", tmp_path / "graph"
+    )
+    dataset = tmp_path / "dataset"
+    run_halograph("prepare", tmp_path / "graph", "--output", dataset)
+    flags = ("--workers", 2, "--threads", 1, "--steps", 1, "--recompute-activations", "off")
+
+    def plan_job(*settings):
+        plan = json.loads(run_halograph("plan", dataset, *flags, *settings, "--skip-timing", "--json").stdout)
+        return plan["block_count"], sum(
+            partition["reserved_memory_bytes"] for partition in plan["partitions"]
+        )
+
+    def count_blocks(name, *settings):
+        job_id = cluster.run_command("submit", dataset, *flags, *settings).stdout.strip()
+        return cluster.finish_job(job_id, tmp_path / name).read_summary()["block_count"]
+
+    wide_count, wide_bytes = plan_job("--hidden", 48)
+    _, min_wide_bytes = plan_job("--hidden", 48, "--blocks", 2)
+    narrow_count, _ = plan_job("--hidden", 8)
+    assert min(wide_count, narrow_count) > 2
+    announce_memory_limit(request, (wide_bytes + min_wide_bytes) / 2)
+    cluster = start_cluster(machines=2, coordinators=1)
+
+    assert count_blocks("narrow", "--hidden", 8) == narrow_count
+    assert count_blocks("wide", "--hidden", 48) == 2
+
+
 def test_owner_of_rows_that_all_partitions_read_stays_within_the_reservation(tmp_path):
     arrays = make_arrays_with_a_core(96_000)
     flags = "--workers 16 --hidden 128 --steps 12 --synchronous-steps 4 --guard off"
@@ -287,45 +317,3 @@ def test_holder_of_the_metadata_of_many_jobs_stays_within_its_reservation(start_
     job.save_checkpoint()
 
     assert read_peak_bytes(cluster) <= get_reserved_bytes(cluster, job.job_id)
-
-
-def test_continued_job_reserves_the_memory_for_a_rollback(shared_cluster, small_dataset, tmp_path):
-    cluster = shared_cluster
-    flags = ("--hidden", 32, "--threads", 1, "--rebalance", "off")
-
-    def finish_job(job_id, name):
-        cluster.finish_job(job_id, tmp_path / name, "--checkpoint")
-        return get_reserved_bytes(cluster, job_id)
-
-    expected_bytes = finish_job(cluster.submit_job(small_dataset, 2, *flags, "--steps", 130), "long")
-    job_id = cluster.submit_job(small_dataset, 2, *flags, "--steps", 20)
-    assert finish_job(job_id, "short") < expected_bytes
-
-    cluster.run_command("resume", job_id, "--steps", 130)
-    assert finish_job(job_id, "extended") == expected_bytes
-
-    # At this rate, the start of a new job would have 1,280 steps.
-    slow_flags = ("--resume-from", tmp_path / "long", "--steps", 140, "--learning-rate", 0.001)
-    assert finish_job(cluster.submit_job(small_dataset, 2, *slow_flags), "slow") >= expected_bytes
-
-
-def test_replay_that_was_extended_before_its_move_reserves_the_memory_for_a_rollback(
-    shared_cluster, small_dataset, tmp_path
-):
-    cluster = shared_cluster
-    job_id = cluster.submit_job(small_dataset, 3, "--hidden", 32, "--threads", 1, "--steps", 5)
-    cluster.run_command("wait", job_id)
-    cluster.run_command("resume", job_id, "--workers", 2, "--steps", 10)
-    original = cluster.finish_job(job_id, tmp_path / "original")
-    # The replay ends before its move, and after the first resumption at the end of its record.
-    replay_id = cluster.run_command("submit", small_dataset, "--replay", original.path, "--steps", 2)
-    replay_id = replay_id.stdout.strip()
-    cluster.run_command("wait", replay_id)
-    cluster.run_command("resume", replay_id, "--steps", 128)
-    assert cluster.finish_job(replay_id, tmp_path / "replay").read_summary()["steps"] == 10
-    short_job_bytes = get_reserved_bytes(cluster, replay_id)
-
-    cluster.run_command("resume", replay_id, "--steps", 130, "--workers", 2)
-    cluster.run_command("wait", replay_id)
-
-    assert get_reserved_bytes(cluster, replay_id) - short_job_bytes > 100 * 2 * 32 * 32

@@ -102,7 +102,8 @@ def test_program_with_a_high_cut_stays_within_its_reservation(tmp_path, flags):
     assert_within_reservation(tmp_path, arrays, *flags.split())
 
 
-def test_job_stays_within_its_reservation_when_stale_rows_begin(tmp_path):
+@pytest.mark.parametrize("exchange", ["corrected", "background"])
+def test_job_stays_within_its_reservation_when_stale_rows_begin(exchange, tmp_path):
     generator, nodes = np.random.default_rng(0), np.arange(60_000)
     arrays = {
         "edge_index": np.stack([np.roll(nodes, 1), nodes]),
@@ -113,7 +114,7 @@ def test_job_stays_within_its_reservation_when_stale_rows_begin(tmp_path):
     }
     flags = ("--workers", 2, "--threads", 1, "--hidden", 256, "--synchronous-steps", 8, "--steps", 12)
 
-    assert_within_reservation(tmp_path, arrays, *flags)
+    assert_within_reservation(tmp_path, arrays, *flags, "--exchange", exchange)
 
 
 def test_job_with_wide_halo_features_stays_within_its_reservation(tmp_path):
@@ -248,7 +249,7 @@ def test_plan_and_reservation_hold_when_one_partition_has_the_training_nodes(tmp
         "--layers",
         2,
     )
-    job += ("--hidden", 128, "--synchronous-steps", 8, "--steps", 10)
+    job += ("--hidden", 128, "--exchange", "background", "--synchronous-steps", 8, "--steps", 10)
 
     plan = json.loads(run_halograph("plan", *job, "--loopback", "--skip-timing", "--json").stdout)
     run_halograph("train", *job, "--output", tmp_path / "run")

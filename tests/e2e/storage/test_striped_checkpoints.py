@@ -8,7 +8,7 @@ from e2e_support import make_community_graph, prepare_graph, wait_until
 from e2e_support.store_faults import get_directory
 
 FLAGS = ("--threads", 1, "--rebalance", "off", "--synchronous-steps", 0, "--guard", "off")
-MODEL_FLAGS = ("--layers", 9, "--hidden", 64, "--wire-bits", 32)
+MODEL_FLAGS = ("--layers", 9, "--hidden", 64, "--exchange", "background", "--wire-bits", 32)
 
 
 def test_exports_and_archives_with_segments_continue_the_job(start_cluster, tmp_path, request):

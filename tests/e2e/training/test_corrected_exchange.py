@@ -37,13 +37,8 @@ def test_plan_names_the_exchange_and_includes_its_caches(small_dataset):
 
     corrected, exact = make_plan(*CORRECTED_FLAGS), make_plan(*CORRECTED_FLAGS, "--staleness", 0)
 
-    assert [plan["exchange"] for plan in (corrected, exact, make_plan())] == ["corrected", "exact", "guarded"]
+    assert [plan["exchange"] for plan in (corrected, exact, make_plan())] == ["corrected", "exact", "exact"]
     assert make_plan(*CORRECTED_FLAGS, worker_count=1)["exchange"] == "exact"
     assert 4 * corrected["boundary_bytes_per_step"] < exact["boundary_bytes_per_step"]
     assert corrected["memory_bytes"] > exact["memory_bytes"]
     assert corrected["checkpoint_bytes"] > exact["checkpoint_bytes"]
-
-
-def test_compare_reports_no_damped_reference_for_a_corrected_job(small_dataset):
-    report = run_halograph("compare", small_dataset, "--workers", 2, "--steps", 3, *CORRECTED_FLAGS).stdout
-    assert report.count("than that of synchronous training") == 1

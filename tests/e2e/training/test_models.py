@@ -263,7 +263,7 @@ def test_the_learning_rate_may_change_during_the_warm_up_of_stale_rows(
     rates, datasets, shared_cluster, tmp_path
 ):
     job_id = shared_cluster.submit_job(
-        datasets["multiclass"][1], 4, "--steps", 3, "--synchronous-steps", 0, "--learning-rate", rates[0]
+        datasets["multiclass"][1], 4, "--steps", 3, "--exchange", "background", "--learning-rate", rates[0]
     )
     shared_cluster.run_command("wait", job_id)
 
@@ -300,7 +300,10 @@ def test_default_training_stops_early_and_predicts_with_the_best_model(
 
     summary = run.read_summary()
     errors = {line["step"]: line["validation_mae"] for line in run.read_history() if "validation_mae" in line}
-    assert summary["best_step"] == min(errors, key=errors.get) == summary["steps"] - 15
+    assert min(errors, key=errors.get) == summary["steps"] - 15
+    if summary["exported_model"] == "unaveraged":
+        errors[summary["steps"]] = summary["validation_mae"]
+    assert summary["best_step"] == min(errors, key=errors.get)
     assert run.read_losses()[-1] < run.read_losses()[0] / 2
     assert_exported_scores(run, graph)
     assert_exported_scores(run, graph, "best", RunDirectory(tmp_path / "best").read_array())

@@ -6,7 +6,6 @@ from .checks.archives import check_archives
 from .checks.changes import check_changes
 from .checks.checkpoints import check_checkpoints
 from .checks.coverage import check_coverage
-from .checks.damping import check_damping
 from .checks.evaluations import check_evaluations
 from .checks.graceful_stops import check_graceful_stops
 from .checks.holdings import Holdings
@@ -32,7 +31,6 @@ def check_evidence(evidence: Evidence) -> Report:
     check_results(evidence, holdings, report)
     check_replays(evidence, report)
     check_evaluations(evidence, report)
-    check_damping(evidence, report)
     check_resources(evidence, report)
     check_coverage(evidence, report)
     return report

@@ -59,7 +59,6 @@ class JobEvidence:
     submission: Record
     result: Record | None = None
     replay: Record | None = None
-    synchronous_replay: Record | None = None
     # The summary.json of `predict --model best`, for a job that is replayed.
     best_model_summary: Record = field(default_factory=dict)
     requests: list[Record] = field(default_factory=list)
@@ -108,8 +107,6 @@ class Evidence:
             self.jobs[record["job_id"]].result = record
         for record in self.records["replay"]:
             self.jobs[record["job_id"]].replay = record
-        for record in self.records["synchronous_replay"]:
-            self.jobs[record["job_id"]].synchronous_replay = record
         for record in self.records["best_model"]:
             self.jobs[record["job_id"]].best_model_summary = record["summary"]
         for record in self.records["archive"]:

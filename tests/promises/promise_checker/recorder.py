@@ -18,18 +18,12 @@ from typing import Any
 from .api_client import ApiClient, ClusterAccess
 from .initial_state import encode_initial_state
 from .records import RecordWriter
-from .synchronous_replay import (
-    SYNCHRONOUS_SETTINGS,
-    find_rollback_step,
-    has_repeated_steps,
-    write_synchronous_run,
-)
 
 REFERENCE_SETTINGS = {"rebalance": False, "trace_rows": False, "archive_directory": ""}
 ROLE_SETTINGS: dict[str, dict[str, Any]] = {
     "disturbed": {},
     "undisturbed": REFERENCE_SETTINGS,
-    "synchronous": REFERENCE_SETTINGS | SYNCHRONOUS_SETTINGS,
+    "synchronous": REFERENCE_SETTINGS | {"staleness": 0, "precision": "fp32"},
 }
 # Whoever else cancels a job also resumes it.
 TERMINAL_STATES = ("succeeded", "failed")
@@ -272,23 +266,18 @@ class JobRecorder:
 
     def _replay_job(self, job_id: str, run_directory: Path, cleanup: contextlib.ExitStack) -> None:
         with cleanup:
-            self._record_replay("replay", job_id, run_directory)
+            self._record_replay(job_id, run_directory)
             self._evaluate_best_model(job_id, run_directory)
-            summary, history = read_run(run_directory)
-            if has_repeated_steps(summary) and (rollback_step := find_rollback_step(history)):
-                synchronous_directory = run_directory.with_name("synchronous")
-                write_synchronous_run(summary, history, rollback_step, synchronous_directory)
-                self._record_replay("synchronous_replay", job_id, synchronous_directory)
 
-    def _record_replay(self, record_type: str, job_id: str, run_directory: Path) -> None:
+    def _record_replay(self, job_id: str, run_directory: Path) -> None:
         """The replay has a temporary cluster on this host, which no fault reaches."""
-        replay_directory = run_directory.with_name(record_type)
+        replay_directory = run_directory.with_name("replay")
         command = [str(self._options.binary), "train", self._workload.dataset]
         command += ["--replay", str(run_directory), "--output", str(replay_directory)]
         if self._workload.model_directory:
             command += ["--model", self._workload.model_directory]
         process = subprocess.run(command, capture_output=True, text=True)
-        self._record_run(record_type, job_id, process, replay_directory)
+        self._record_run("replay", job_id, process, replay_directory)
 
     def _evaluate_best_model(self, job_id: str, run_directory: Path) -> None:
         output_directory = run_directory.with_name("best")

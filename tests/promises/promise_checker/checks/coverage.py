@@ -7,7 +7,6 @@ from itertools import pairwise
 from ..evidence import Evidence, JobEvidence
 from ..records import Record
 from ..report import Promise, Report
-from .damping import count_damped_recoveries
 from .traces import list_partition_counts
 
 SUMMARY_COUNTS = {
@@ -16,13 +15,11 @@ SUMMARY_COUNTS = {
     "moves": "rebalance_count",
     "cache rebuilds": "cache_rebuild_count",
     "preemptions": "preemption_count",
-    "discarded steps": "discarded_step_count",
     "comparable digests": "digest_comparable",
 }
 
 
 def count_history_features(history: list[Record]) -> dict[str, int]:
-    decisions = [entry.get("guard_decision", "") for entry in history]
     restarts = [
         entry for previous, entry in pairwise(history) if entry["generation"] > previous["generation"]
     ]
@@ -30,28 +27,11 @@ def count_history_features(history: list[Record]) -> dict[str, int]:
     return {
         "stale steps": sum(entry["max_staleness"] > 0 for entry in history),
         "corrected steps": sum("embedding_error" in entry for entry in history),
-        "switches to fresh": sum(decision.startswith("switches to fresh") for decision in decisions),
-        "returns to stale": sum(decision.startswith("returns to stale") for decision in decisions),
         "restarts at a stale step": sum(entry["max_staleness"] > 0 for entry in restarts),
         "restarts at a fresh step": sum(entry["max_staleness"] == 0 for entry in restarts),
-        "restarts at a damped step": count_damped_recoveries(history),
-        "damped steps": sum("learning_rate_factor" in entry for entry in history),
         "shrinks": sum(count < previous for previous, count in partition_counts),
         "growths": sum(count > previous for previous, count in partition_counts),
     }
-
-
-def is_stale_default_result(summary: Record) -> bool:
-    """Whether check_accuracy judges weights that the default guard has trained with stale rows."""
-    return bool(
-        summary["is_finished"]
-        and summary["config"].get("exchange", "auto") == "auto"
-        and summary["config"]["guard"]
-        and summary["config"]["synchronous_steps"] == "auto"
-        and summary["max_staleness"] > 0
-        and summary["exported_model"] in ("final", "unaveraged")
-        and not summary["discarded_step_count"]
-    )
 
 
 def count_early_replacements(evidence: Evidence, job: JobEvidence) -> int:
@@ -77,13 +57,11 @@ def count_features(evidence: Evidence, job: JobEvidence) -> dict[str, int]:
         "jobs with an archive error": any(listing["archive_error"] for listing in job.archive_listings),
         "early replacements": count_early_replacements(evidence, job),
         "survivor checkpoints": sum(len(manifest["pieces"]) == 1 for manifest in manifests),
-        "synchronous replays": job.synchronous_replay is not None,
         "history pieces": len({p["checksum"] for manifest in manifests for p in manifest["history_pieces"]}),
     }
     if job.result:
         counts |= {name: job.result["summary"][key] for name, key in SUMMARY_COUNTS.items()}
         counts |= count_history_features(job.result["history"])
-        counts["stale results of default jobs"] = is_stale_default_result(job.result["summary"])
     return counts
 
 

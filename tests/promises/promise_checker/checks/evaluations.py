@@ -30,7 +30,7 @@ def check_node_counts(job_id: str, summary: Record, entry: Record, report: Repor
 
 def check_best_model(job: JobEvidence, result: Record, evaluations: list[Record], report: Report) -> None:
     summary = result["summary"]
-    if summary["exported_model"] in ("unaveraged", "synchronous"):
+    if summary["exported_model"] == "unaveraged":
         evaluations = [*evaluations, {**summary, "step": summary["steps"]}]
     best = max(evaluations, key=lambda entry: entry["validation_accuracy"])
     report.check_promise(

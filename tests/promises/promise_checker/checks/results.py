@@ -8,8 +8,6 @@ from collections.abc import Iterator, Sequence
 from ..evidence import Evidence, JobEvidence
 from ..records import Record
 from ..report import Promise, Report
-from ..synchronous_replay import find_rollback_step, has_repeated_steps
-from .damping import count_undamped_steps
 from .holdings import Holdings
 from .replies import get_saved_step
 
@@ -18,25 +16,12 @@ GENERATION_START = re.compile(r"generation (\d+) starts at step \d+ on (\d+) wor
 
 
 def follows_last_step(summary: Record, last_entry: Record) -> bool:
-    """Whether the result is the last step's model, or unaveraged weights that are better on both splits.
-
-    check_repeated_steps compares a synchronous result.
-    """
-    if summary["exported_model"] == "synchronous":
-        start_step_count = count_undamped_steps(summary["config"])
-        max_step_count = 3 * start_step_count + summary["config"]["staleness"]
-        return bool(
-            summary["config"]["synchronous_steps"] == "auto"
-            and summary["is_finished"]
-            and start_step_count < summary["steps"] < max_step_count
-            and summary["discarded_step_count"] == 0
-        )
+    """Whether the result is the last step's model, or unaveraged weights that validate better."""
     if summary["exported_model"] != "unaveraged":
         return bool(summary["weights_digest"] == last_entry["weights_digest"])
     return bool(
         summary["weights_digest"] != last_entry["weights_digest"]
         and summary["validation_accuracy"] > last_entry["validation_accuracy"]
-        and summary["train_loss"] < last_entry["train_loss"]
     )
 
 
@@ -200,7 +185,7 @@ def check_divergence(
 
 
 def check_other_results(evidence: Evidence, job: JobEvidence, result: Record, report: Report) -> None:
-    """The losses, metrics, guard decisions and predictions, which no weights digest covers."""
+    """The losses, metrics and predictions, which no weights digest covers."""
     reference = evidence.find_result(job.submission["label"], "undisturbed")
     if reference is None or not result["summary"]["digest_comparable"]:
         return
@@ -220,24 +205,6 @@ def check_accuracy(evidence: Evidence, job: JobEvidence, summary: Record, report
     accuracy, expected = summary["validation_accuracy"], reference["summary"]["validation_accuracy"]
     message = f"{job.job_id} has validation accuracy {accuracy}, and synchronous training {expected}"
     report.check_promise(Promise.ACCURACY, accuracy >= expected - MAX_ACCURACY_GAP, message)
-
-
-def check_repeated_steps(evidence: Evidence, job: JobEvidence, result: Record, report: Report) -> None:
-    summary = result["summary"]
-    if not has_repeated_steps(summary):
-        return
-    if summary["digest_comparable"]:
-        reference = evidence.find_result(job.submission["label"], "synchronous")
-        is_decidable = reference is not None
-    else:
-        reference = job.synchronous_replay
-        is_decidable = find_rollback_step(result["history"]) is not None
-    if not is_decidable:
-        report.undecided_counts[Promise.REPEATED_STEPS] += 1
-        return
-    digest, expected = result["model_digest"], reference and reference["model_digest"]
-    message = f"{job.job_id} has the digest {digest} after a rollback, and synchronous training {expected}"
-    report.check_promise(Promise.REPEATED_STEPS, digest == expected, message)
 
 
 def check_export_retry(evidence: Evidence, retry: Record, report: Report) -> None:
@@ -293,4 +260,3 @@ def check_results(evidence: Evidence, holdings: Holdings, report: Report) -> Non
             check_digests(evidence, holdings, job, job.result, report)
             check_other_results(evidence, job, job.result, report)
             check_accuracy(evidence, job, job.result["summary"], report)
-            check_repeated_steps(evidence, job, job.result, report)

@@ -6,7 +6,7 @@ import pickle
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -41,13 +41,15 @@ class Scenario:
 
 
 SCENARIOS = {
-    "all-faults": Scenario((), ("restarts at a stale step",), failure_timeout=3),
-    "modes": Scenario(
+    "all-faults": Scenario(
+        (), ("corrected steps", "restarts at a stale step", "comparable digests"), failure_timeout=3
+    ),
+    "background": Scenario(
         (*CRASHES, "silence_busy_worker", "lose_cache", "preempt_jobs", *EXPORTS),
-        ("switches to fresh", "returns to stale", "restarts at a stale step", "restarts at a fresh step"),
+        ("restarts at a stale step", "restarts at a fresh step"),
         (Promise.EARLY_EXPORT,),
-        workload="damped",
-        config={"steps": 400},
+        workload="background",
+        config={"steps": 400, "synchronous_steps": 128},
     ),
     "replacements": Scenario(
         (*PREEMPTIONS, *MAP_CHANGES, "silence_busy_worker", "silence_busy_worker", "isolate_machine"),
@@ -64,7 +66,7 @@ SCENARIOS = {
         ("restarts at a stale step", "preemptions"),
         (Promise.NO_STEP_LOST, Promise.SHUTDOWN_TIME),
         workload="heavy",
-        config={"steps": 300, "synchronous_steps": 16, "guard": False},
+        config={"steps": 300, "synchronous_steps": 16},
     ),
     "racks": Scenario(
         ("cut_power", "cut_power_and_keep_rack_off", "lose_rack", "isolate_rack"),
@@ -92,48 +94,20 @@ SCENARIOS = {
         workload="pairs",
         config={"steps": 300, "synchronous_steps": 64},
     ),
-    "automatic-start": Scenario(
-        (*CRASHES, *MAP_CHANGES, "lose_cache", "preempt_jobs", "silence_busy_worker"),
-        (
-            "returns to stale",
-            "restarts at a stale step",
-            "restarts at a fresh step",
-            "moves",
-            "synchronous replays",
-        ),
-        (Promise.REPEATED_STEPS,),
-        workload="automatic",
-        config={},
-    ),
-    "guard-rollback": Scenario(
-        (*CRASHES, *MAP_CHANGES, "lose_cache", "preempt_jobs", "silence_busy_worker"),
-        ("discarded steps", "restarts at a stale step", "moves", "synchronous replays"),
-        (Promise.REPEATED_STEPS,),
-        workload="rollback",
-        config={},
-    ),
     "denoised": Scenario(
         (*CRASHES, *MAP_CHANGES, "lose_cache", "preempt_jobs", "silence_busy_worker"),
         ("restarts at a stale step", "cache rebuilds", "moves"),
         workload="denoised",
         config={},
     ),
-    "corrected": Scenario(
+    "main": Scenario(
         (*CRASHES, *PREEMPTIONS, *MAP_CHANGES, "lose_cache", "silence_busy_worker", "isolate_machine"),
         ("corrected steps", "restarts at a stale step", "comparable digests", "moves"),
         (Promise.ACCURACY,),
-        workload="corrected",
-        config={},
-    ),
-    "stale-result": Scenario(
-        (*CRASHES, *MAP_CHANGES, "lose_cache", "preempt_jobs", "silence_busy_worker"),
-        ("stale results of default jobs", "restarts at a stale step", "cache rebuilds", "moves"),
-        (Promise.ACCURACY,),
-        workload="stale-result",
+        workload="main",
         config={},
     ),
 }
-SCENARIOS["late-rollback"] = replace(SCENARIOS["guard-rollback"], workload="late-rollback")
 
 
 def run_scenario(name: str, directory: Path, seed: int, duration: float) -> Report:

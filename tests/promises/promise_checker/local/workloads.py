@@ -4,7 +4,6 @@ import random
 import tempfile
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -12,16 +11,12 @@ import numpy as np
 from e2e_support import Graph, make_community_graph, make_high_cut_graph, run_halograph
 from e2e_support.graphs import move_targets_to_pairs
 
-from bench.accuracy.graphs import write_graph
-from bench.accuracy.slow_graphs import PLATEAU_GENERATORS, UPSTREAM_SUM_GENERATORS
-
 from ..recorder import Workload
 
 MODELS = ("sage", "gcn", "gat", "gin")
 # With a cosine schedule the last step's accuracy is stable, so one run on each side can be compared.
 COMMON_CONFIG = {"hidden": 32, "threads": 1, "learning_rate_schedule": "cosine"}
-# One job of each pair has these, and the other the defaults.
-ROUNDED_FORMATS = {"precision": "int16", "wire_bits": 4}
+MIXED_FORMAT_MODELS = ("sage", "gcn", "gin")
 SLOW_WORKER_INDEXES = (0, 3)
 
 
@@ -77,14 +72,6 @@ def make_road_sensor_graph(seed: int) -> Graph:
     )
 
 
-def make_slowly_learned_graph(_seed: int) -> Graph:
-    return read_generated_graph(lambda path: write_graph("upstream-sums-2", path, UPSTREAM_SUM_GENERATORS))
-
-
-def make_plateau_graph(name: str, _seed: int) -> Graph:
-    return read_generated_graph(lambda path: write_graph(name, path, PLATEAU_GENERATORS))
-
-
 @dataclass(frozen=True)
 class Shape:
     make_graph: Callable[[int], Graph]
@@ -98,10 +85,6 @@ class Shape:
     export_model: Callable[[Path, int], Path] | None = None
 
 
-DEFAULT_GUARD_CONFIG: dict[str, Any] = {"model": "sage", "dropout": 0, "learning_rate_schedule": "constant"}
-DEFAULT_GUARD_CONFIG |= {"guard": True, "synchronous_steps": "auto", "precision": "auto", "wire_bits": 8}
-ROLLBACK_CONFIG = DEFAULT_GUARD_CONFIG | {"hidden": 16, "seed": 1}
-CORRECTED_CONFIG = {"exchange": "corrected", "synchronous_steps": "auto", "wire_bits": 8, "precision": "auto"}
 SHAPES = {
     "small": Shape(make_low_cut_graph, (400, 2000, 4000)),
     "slow-workers": Shape(
@@ -115,20 +98,13 @@ SHAPES = {
         make_low_cut_graph,
         (400, 1000),
         worker_counts=(4, 3),
-        config={"model": "sage", "precision": "int16", "staleness": 8, "dropout": 0.1}
-        | {"evaluation_interval": 13},
+        config={"model": "sage", "exchange": "corrected", "precision": "mixed", "wire_bits": 8}
+        | {"staleness": 8, "dropout": 0.1, "evaluation_interval": 13},
         slow_worker_indexes=SLOW_WORKER_INDEXES,
     ),
-    "guarded-int16": Shape(
-        make_low_cut_graph,
-        (300,),
-        worker_counts=(4, 3),
-        config={"model": "sage", "precision": "int16", "staleness": 8, "dropout": 0}
-        | {"learning_rate": 0.0007, "guard": True, "synchronous_steps": 8},
-        slow_worker_indexes=SLOW_WORKER_INDEXES,
+    "background": Shape(
+        make_low_cut_graph, (400, 1000), worker_counts=(4, 3), config={"exchange": "background"}
     ),
-    # The checkpoint intervals put checkpoints at keyframes and between them.
-    "corrected": Shape(make_low_cut_graph, (400, 1000), worker_counts=(4, 3), config=CORRECTED_CONFIG),
     # It needs PyTorch Geometric.
     "captured": Shape(
         make_low_cut_graph,
@@ -137,29 +113,17 @@ SHAPES = {
         slow_worker_indexes=SLOW_WORKER_INDEXES,
         export_model=export_attention_model,
     ),
-    # An automatic start that finds the evidence for stale rows.
-    "automatic": Shape(make_slowly_learned_graph, (200, 400), config=DEFAULT_GUARD_CONFIG),
-    # The job outlasts its speculative period. At a constant learning rate, loss spikes roll it back.
-    "stale-result": Shape(
-        make_slowly_learned_graph, (500,), config=DEFAULT_GUARD_CONFIG | {"learning_rate_schedule": "cosine"}
-    ),
-    # With this seed, a job with an automatic start then reaches a plateau and rolls back.
-    "rollback": Shape(partial(make_plateau_graph, "plateau-after-start"), (260,), config=ROLLBACK_CONFIG),
-    # This one rolls back at the end of its speculative period, for its validation error.
-    "late-rollback": Shape(
-        partial(make_plateau_graph, "plateau-after-speculation"), (400,), config=ROLLBACK_CONFIG
-    ),
     # Rows that owners compute a second time, without dropout. At this dropout, that takes a cut of 3%, and
     # two partitions cut about 5% of the edges.
     "denoised": Shape(
         make_road_sensor_graph,
         (200,),
         config={"model": "sage", "dropout": 0.6, "learning_rate_schedule": "constant"}
-        | {"guard": True, "synchronous_steps": 64, "precision": "auto", "wire_bits": 8},
+        | {"exchange": "background", "synchronous_steps": 64},
     ),
-    # Fresh rounds of partial means within stale steps.
+    # Rounds of partial means.
     "hubs": Shape(make_hub_graph, (400,), config={"model": "sage", "synchronous_steps": 16}),
-    # Fresh rounds of the pairs' endpoints within stale steps.
+    # Rounds of the pairs' endpoints.
     "pairs": Shape(
         make_pair_graph,
         (400,),
@@ -169,70 +133,61 @@ SHAPES = {
     ),
     # Two history pieces.
     "long": Shape(make_low_cut_graph, (17_000,), config={"checkpoint_interval": 230, "trace_rows": False}),
-    # The guard's changes of mode, sliced all-reduces, and pieces of over 4 MiB, which bypass the page cache.
+    # Sliced all-reduces, and pieces of over 4 MiB, which bypass the page cache.
     "heavy": Shape(
         lambda _: make_high_cut_graph(),
         (600,),
-        config={"hidden": 128, "guard": True, "synchronous_steps": 128},
-    ),
-    # The warm-up raises the rate until the loss spikes, and checkpoints fall inside the damped steps.
-    "damped": Shape(
-        make_low_cut_graph,
-        (150,),
-        config={"model": "gcn", "layers": 5, "learning_rate": 0.3, "warmup_steps": 40, "dropout": 0}
-        | {"guard": True, "synchronous_steps": 0, "checkpoint_interval": 3},
-    ),
-    # The first updates overshoot. With --seed 41, GIN without normalization is the hardest case.
-    "unstable": Shape(
-        make_low_cut_graph,
-        (300,),
-        config={"learning_rate": 0.05, "dropout": 0.5, "layer_norm": False, "wire_bits": 8}
-        | {"guard": True, "synchronous_steps": 128, "checkpoint_interval": 11},
+        config={"hidden": 128, "synchronous_steps": 128},
     ),
     # All-reduces along a tree, and relayed rows, which need more than 100 neighbors.
-    "wide": Shape(
-        lambda _: make_high_cut_graph(), (200,), worker_counts=(108, 3), config={"synchronous_steps": "auto"}
-    ),
+    "wide": Shape(lambda _: make_high_cut_graph(), (200,), worker_counts=(108, 3)),
 }
 
 
 def make_workloads(
     shape: Shape, dataset: Path, archive_directory: Path, seed: int, has_duration: bool
 ) -> list[Workload]:
-    """One job whose digest must hold, and one that may switch modes and move. Two seeds cover every model."""
+    """One job whose digest must hold, and one that may move. Two seeds cover every model.
+
+    These graphs are too small for `auto` to select the corrected exchange and the mixed format.
+    """
     generator = random.Random(seed)
     model_directory = str(shape.export_model(dataset.with_name("model"), seed)) if shape.export_model else ""
 
-    def draw_config(model_index: int, **settings: object) -> dict[str, Any]:
+    def draw_config(model_index: int, is_rounded: bool, **settings: object) -> dict[str, Any]:
         drawn_settings = {
             "model": MODELS[model_index % len(MODELS)],
             "seed": seed,
             "steps": generator.choice(shape.step_counts if has_duration else shape.step_counts[:1]),
             "staleness": generator.choice([8, 8, 4, 12]),
             "dropout": generator.choice([0, 0.2]),
+            "exchange": "corrected",
+            # These put checkpoints at keyframes and between them.
             "checkpoint_interval": generator.choice([23, 40]),
             "trace_rows": True,
             "archive_directory": str(archive_directory),
         }
-        # On these graphs, an automatic start finds no evidence for stale rows.
-        if settings.get("guard", True):
-            drawn_settings["synchronous_steps"] = 128
         if model_directory:
             drawn_settings |= {
                 "model": "program",
                 "program": Path(model_directory, "program.json").read_text(),
             }
-        return COMMON_CONFIG | drawn_settings | settings | shape.config
+        config = COMMON_CONFIG | drawn_settings | settings | shape.config
+        if not is_rounded:
+            return config
+        if config["exchange"] == "background":
+            return {"precision": "int16", "wire_bits": 4} | config
+        return {"precision": "mixed" if config["model"] in MIXED_FORMAT_MODELS else "fp32"} | config
 
-    fixed_formats, elastic_formats = ({}, ROUNDED_FORMATS) if seed % 2 else (ROUNDED_FORMATS, {})
-    fixed_config = draw_config(seed, rebalance=False, guard=seed % 3 == 2, **fixed_formats)
+    fixed_exchange = "background" if seed % 4 == 2 else "corrected"
+    fixed_config = draw_config(seed, seed % 2 == 0, rebalance=False, exchange=fixed_exchange)
     return [
         Workload("fixed", str(dataset), shape.worker_counts[0], fixed_config, model_directory),
         Workload(
             "elastic",
             str(dataset),
             shape.worker_counts[1],
-            draw_config(seed + 2, **elastic_formats),
+            draw_config(seed + 2, seed % 2 == 1),
             model_directory,
         ),
     ]

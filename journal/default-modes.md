@@ -1,0 +1,43 @@
+# Default modes by size, and the end of the guard
+
+## The problem
+
+The [guard](accuracy-policy.md) gave cached rows and 16-bit arithmetic to 117 of the 1,287 jobs in its own matrix, and rolled 36 of those back. It admitted only GraphSAGE and GCN with a low cut, no stopping rule and a validation score of 92% by step 384, a figure that was fitted to the main job. It still had a known miss of 6.2 points. Its cause was the bias of a row that arrives a step late, which the [corrected exchange](corrected-exchange.md) does not have.
+
+## The decision
+
+A job with at least 1 million nodes and 100,000 training rows per update has the corrected exchange and the mixed format from its first step. Any other is exact, in fp32. The rule reads no score, cut or list of models, so `plan` can predict it, and a job's mode never changes while it runs. [The matrix](../docs/guide/accuracy.md#the-matrix) judges it.
+
+The guard is deleted, with its evidence, alarms, speculation, damping and choice among four results.
+
+| Part | Kept? | Why |
+|---|---|---|
+| Delay compensation, denoised rows, the exact first steps | For `--exchange background` | `--guard off` had them |
+| The whitened optimizer's average | Yes | It is part of that algorithm |
+| Averaging for Adam, and the choice between the average and the last weights | For approximate jobs, with a fixed span | The first version had neither. Its matrix showed no bias, but 3 of 31 large jobs ended over a point behind and 3 ahead, because Adam's own score swings by points. An average changes no training step |
+| Damping | No | It changes the training itself, and [could cost accuracy](damping-costs-generalization.md). It was not measured with corrected rows |
+| The best model of a job that ends in a spike | No | A small job would differ from `--staleness 0`. A warning names the remedy instead |
+
+[The gate](accuracy-gate.md#the-second-run-averaged-weights) has the choice of the span, and the two runs of the matrix, both of which failed.
+
+## Where `auto` is resolved
+
+| Option | Why not |
+|---|---|
+| In `make_model_spec`, which resolves the other automatic settings | An export also calls it, so the summary of a finished job of 0.4.1 would name an exchange that it never had |
+| Never stored, and derived wherever it is needed | The leader decides on recoveries without the dataset's counts, and other limits in a later release would change a running job |
+| **Once, at admission** | Chosen. A stored `auto` then marks a job of an earlier release |
+
+This moved the check for contradictory settings out of the parser. `--wire-bits 4` is valid with `auto`, as in 0.4.1, and its stored form has `exact` or `corrected` beside it, which a new job may not name. Resetting the unused value would have made the same flags a conflict in `--resume-from` and in a repeated `train`.
+
+`--exchange exact` leaves the arithmetic to the size rule, because tying the two together had denied 16 bits to most jobs. Only a staleness below 4 selects both references.
+
+## Jobs of earlier releases
+
+An unfinished job with the guard continues with exact rows. Keeping its background rows without the alarms would have given up its promise.
+
+A speculative job has up to 256 stale steps that no check has confirmed, and its loss may already be on a shifted plateau. It therefore repeats them from its stored state before its next step or its result. That is the only part of the rollback that remains. Restarting the job at that earlier state would need no code in the trainer, but its saved step would fall.
+
+## The warning
+
+The score of a stable job on 500 validation nodes often falls by a point between evaluations, which is five nodes. So a fall counts only above the score's standard error. The first half of a job is left out, because an early fall does not make the result depend on the last step.

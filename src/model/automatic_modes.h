@@ -1,0 +1,19 @@
+// The rule that decides which jobs are approximate (docs/guide/accuracy.md#which-jobs-are-approximate).
+#pragma once
+
+#include <cstdint>
+
+#include "model/model_spec.h"
+
+namespace halograph {
+
+// In a smaller job, the noise of the corrected exchange and of the mixed format may not average out, and they
+// save little time (journal/default-modes.md).
+constexpr uint64_t kMinApproximateNodeCount = 1'000'000;
+constexpr uint64_t kMinApproximateRowsPerUpdate = 100'000;
+
+// spec.config with a concrete exchange and precision. It reads only the settings and the dataset's counts.
+// A job does this once, at its admission, so other limits in a later release do not change its mode.
+JobConfig resolve_automatic_modes(const ModelSpec& spec);
+
+}  // namespace halograph
