@@ -222,10 +222,23 @@ These runs repeat its three seeds after the miss, and do not excuse it. Cells ha
 
 Other masks alone move the result by over a point in two of three seeds, so the cell would be chaotic at step 300. Neither part alone reproduces the miss. Three seeds cannot exclude a small delay from the corrected rows.
 
-## What remains
+## The third run: whole cells
 
-The rule classifies each last step of a cell by itself. Exact training cannot pass that on these graphs: the controls have more misses at steps that are not chaotic than the jobs. If a whole cell is classified instead, the nine cells above pass every test but the seed count, which three of them lack. That reading was applied after the results, so it is no verdict, and the lab's model, without controls, fails under it too.
+This section, down to its results, was written before the run.
 
-1. Judge the lab's model as a chaotic cell, with its controls first, 20 seeds and all 400 steps.
-2. Give the deep GCN a graph on which it learns reliably, and the one with `--pre-norm` a smaller halo.
-3. Nothing supports limits below 1 million nodes and 100,000 training rows. The main job's model ends at most 0.1 points behind on 100,000 nodes, but the smaller cells have few seeds.
+The first two runs classified each last step of a cell by itself. Exact training cannot pass that on these graphs: a step at which 15% of the controls deviate counts as calm in half of the draws, and the controls had 40 misses at such steps, against the jobs' 23. **The rule was changed after two failures,** so neither run is judged again. It now classifies cells, as its statement always did:
+
+| Cell | Its jobs pass if |
+|---|---|
+| Chaotic: in at least 2 of 10 seeds of their own, a control is over a point from its reference at any judged last step | Over 20 other seeds, neither the mean gap of the result nor that of the earlier steps is significantly negative, on either split, without a correction for the number of tests. Over all such cells, jobs miss no more often than the controls of the same steps, at results and at earlier steps |
+| Any other, including each cell without controls | No job is over a point behind at any judged last step |
+
+This is weaker for one kind of cell: one whose controls deviate only at earlier steps. A job's result there is judged by the statistics, and not by itself. Every miss of such a result is listed below.
+
+- First seed 910000 gives new graphs and seeds. The list of chaotic cells is complete before any approximate job starts, on any machine.
+- The lab's model keeps its 300 steps, at which it failed, and gets controls.
+- Both deep GCNs move to the `road` graph with 1 million nodes. On their earlier graphs, one never learned and the other never finished.
+- The cells below 1 million nodes are dropped, because those jobs are exact by default.
+- If a cell fails, the remedy is a tighter bound or an exact default, and not a fourth reading.
+
+One run of the lab's model takes 80 core-minutes and the cell needs 110 of them, so the matrix runs on about 60 machines with 8 cores.

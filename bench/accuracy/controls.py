@@ -29,23 +29,19 @@ class SeedGaps:
 @dataclass(frozen=True)
 class CellGaps:
     name: str
-    chaotic_steps: frozenset[int]
+    is_chaotic: bool
     seeds: list[SeedGaps]
 
 
-def find_chaotic_steps(controls_by_seed: Sequence[Sequence[Gaps]]) -> list[int]:
-    """The last steps at which a control is over a point from its reference in enough seeds."""
+def is_cell_chaotic(controls_by_seed: Sequence[Sequence[Gaps]]) -> bool:
+    """Whether, in enough seeds, a control is over a point from its reference at any last step."""
     if len(controls_by_seed) > CLASSIFICATION_SEED_COUNT:
         raise ValueError(f"got {len(controls_by_seed)} seeds, expected at most {CLASSIFICATION_SEED_COUNT}")
-    deviating_steps = [
-        {step for gaps in controls for (step, _), gap in gaps.items() if abs(gap) > MAX_GAP_POINTS}
+    deviating_seed_count = sum(
+        any(abs(gap) > MAX_GAP_POINTS for gaps in controls for gap in gaps.values())
         for controls in controls_by_seed
-    ]
-    return sorted(
-        step
-        for step in set().union(*deviating_steps)
-        if sum(step in steps for steps in deviating_steps) >= MIN_CHAOTIC_SEED_COUNT
     )
+    return deviating_seed_count >= MIN_CHAOTIC_SEED_COUNT
 
 
 def list_worst_gaps(gaps: Gaps) -> dict[int, float]:
@@ -66,18 +62,22 @@ def is_significantly_negative(gaps: Sequence[float]) -> bool:
     return bool(statistics.mean(gaps) < -critical_value * statistics.stdev(gaps) / len(gaps) ** 0.5)
 
 
-def select_chaotic_steps(cell: CellGaps, judges_results: bool) -> set[int]:
-    return {step for step in cell.chaotic_steps if (step == RESULT_STEP) == judges_results}
+def select_steps(gaps: Gaps, judges_results: bool) -> set[int]:
+    return {step for step, _ in gaps if (step == RESULT_STEP) == judges_results}
 
 
 def list_mean_failures(cell: CellGaps) -> list[str]:
-    """Tests the chaotic result, and each seed's mean over the chaotic earlier steps."""
+    """Tests the result, and each seed's mean over the earlier steps."""
     failures = []
-    for judges_results, name in ((True, "its result"), (False, "its chaotic earlier steps")):
-        steps = select_chaotic_steps(cell, judges_results)
+    for judges_results, name in ((True, "its result"), (False, "its earlier steps")):
         for split in sorted({split for _, split in cell.seeds[0].job}):
             runs = (
-                [run.job[step, split] for step in steps if (step, split) in run.job] for run in cell.seeds
+                [
+                    run.job[step, split]
+                    for step in select_steps(run.job, judges_results)
+                    if (step, split) in run.job
+                ]
+                for run in cell.seeds
             )
             gaps = [statistics.mean(run) for run in runs if run]
             if len(gaps) > 1 and is_significantly_negative(gaps):
@@ -90,27 +90,27 @@ def list_cell_failures(cell: CellGaps) -> list[str]:
         return [f"{cell.name}: has no seeds"]
     if not all(math.isfinite(gap) for run in cell.seeds for gap in run.job.values()):
         return [f"{cell.name}: a score is not finite"]
-    failures = [
-        f"{cell.name}: seed {run.seed} has the gap {gap:.2f} at {f'step {step}' if step else 'its result'}"
-        for run in cell.seeds
-        for step, gap in sorted(list_misses(run.job).items())
-        if step not in cell.chaotic_steps
-    ]
-    if RESULT_STEP in cell.chaotic_steps and len(cell.seeds) < CHAOTIC_SEED_COUNT:
-        failures.append(f"{cell.name}: has {len(cell.seeds)} seeds, expected {CHAOTIC_SEED_COUNT}")
-    return failures + list_mean_failures(cell)
+    if not cell.is_chaotic:
+        return [
+            f"{cell.name}: seed {run.seed} has gap {gap:.2f} at {f'step {step}' if step else 'its result'}"
+            for run in cell.seeds
+            for step, gap in sorted(list_misses(run.job).items())
+        ]
+    if len(cell.seeds) < CHAOTIC_SEED_COUNT:
+        return [f"{cell.name}: has {len(cell.seeds)} seeds, expected {CHAOTIC_SEED_COUNT}"]
+    return list_mean_failures(cell)
 
 
 def measure_miss_shares(cells: Iterable[CellGaps], judges_results: bool) -> tuple[float, float]:
-    """Of the jobs and of the controls, at the chaotic results or at the chaotic earlier steps.
+    """Of the jobs and of the controls, at the results or at the earlier steps of the chaotic cells.
 
     A seed's controls together have the weight of its job, so both shares have the same mixture of cells.
     """
     job_misses: list[float] = []
     control_misses: list[float] = []
     for cell in cells:
-        for run in cell.seeds:
-            for step in select_chaotic_steps(cell, judges_results) & list_worst_gaps(run.job).keys():
+        for run in cell.seeds if cell.is_chaotic else ():
+            for step in select_steps(run.job, judges_results):
                 job_misses.append(step in list_misses(run.job))
                 misses = [step in list_misses(gaps) for gaps in run.controls]
                 control_misses.append(statistics.fmean(misses or [0]))

@@ -1,6 +1,6 @@
 """Judges the approximate jobs of large graphs. Exits with status 1 if they do not pass.
 
-It first runs the controls, on seeds of their own, and stores which last steps are chaotic. A later call
+It first runs the controls, on seeds of their own, and stores which cells are chaotic. A later call
 continues from the records in --results.
 """
 
@@ -21,7 +21,7 @@ from bench.accuracy.controls import (
     CHAOTIC_SEED_COUNT,
     CLASSIFICATION_SEED_COUNT,
     RESULT_STEP,
-    find_chaotic_steps,
+    is_cell_chaotic,
     list_failures,
 )
 from bench.accuracy.gate_cells import GATE_CELLS, GateCell
@@ -55,16 +55,14 @@ def list_classification_seeds(first_seed: int) -> range:
 
 
 def classify_cells(store: RecordStore, cells: list[GateCell], first_seed: int) -> None:
-    """Stores the chaotic steps of each cell whose controls have all finished."""
+    """Classifies each cell whose controls have all finished."""
     for cell in cells:
         name = cell.describe_cell()
         gaps = [
             store.compute_gaps(name, seed, CONTROL_ROLES) for seed in list_classification_seeds(first_seed)
         ]
-        if name not in store.chaotic_steps and all(
-            len(runs) == len(list_control_roles(cell)) for runs in gaps
-        ):
-            store.set_chaotic_steps(name, find_chaotic_steps(gaps))
+        if name not in store.is_chaotic and all(len(runs) == len(list_control_roles(cell)) for runs in gaps):
+            store.set_chaotic(name, is_cell_chaotic(gaps))
 
 
 def list_exported_metrics(outcome: Outcome) -> dict[int, Metrics]:
@@ -112,7 +110,7 @@ class Gate:
     approximate_settings: Settings
     concurrent_job_count: int
     memory: MemoryBudget
-    # Of each cell's seeds, this process runs those with this remainder.
+    # Of each list of runs, this process runs those whose index has this remainder.
     shard_index: int = 0
     shard_count: int = 1
 
@@ -130,11 +128,6 @@ class Gate:
     def measure_run(self, run: Run) -> None:
         """A job that fails has scores that are not finite."""
         name = run.cell.describe_cell()
-        if (
-            run.seed % self.shard_count != self.shard_index
-            or (name, run.seed, run.role) in self.store.records
-        ):
-            return
         job = self.make_job(run)
         try:
             with self.memory.reserve_bytes(run.cell.estimate_memory_bytes()):
@@ -171,37 +164,44 @@ class Gate:
         )
 
     def list_judged_runs(self, cells: list[GateCell]) -> list[Run]:
-        """Every cell's first seed precedes the second ones. Only a cell with chaotic steps needs controls."""
+        """Every cell's first seed precedes the second ones. Only a chaotic cell needs controls."""
         runs = []
         for cell in cells:
-            # A shard lacks the controls of the others, so it prepares for a chaotic result.
-            chaotic_steps = self.store.chaotic_steps.get(
-                cell.describe_cell(), [RESULT_STEP] * cell.has_controls
-            )
-            roles = ("reference", "job", *(list_control_roles(cell) if chaotic_steps else ()))
-            seed_count = CHAOTIC_SEED_COUNT if RESULT_STEP in chaotic_steps else cell.seed_count
+            is_chaotic = self.store.is_chaotic.get(cell.describe_cell(), False)
+            roles = ("reference", "job", *(list_control_roles(cell) if is_chaotic else ()))
+            seed_count = CHAOTIC_SEED_COUNT if is_chaotic else cell.seed_count
             runs += [
                 Run(cell, self.first_seed + index, role) for index in range(seed_count) for role in roles
             ]
         return sorted(runs, key=lambda run: run.seed)
 
-    def measure_cells(self, cells: list[GateCell]) -> None:
-        """No approximate job starts before the controls that classify the cells have finished."""
-        controls = [
-            Run(cell, seed, role)
-            for cell in cells
-            if cell.has_controls
-            for seed in list_classification_seeds(self.first_seed)
-            for role in ("reference", *list_control_roles(cell))
+    def measure_runs(self, runs: list[Run]) -> None:
+        runs = [
+            run
+            for run in runs[self.shard_index :: self.shard_count]
+            if (run.cell.describe_cell(), run.seed, run.role) not in self.store.records
         ]
         with ThreadPoolExecutor(self.concurrent_job_count) as pool:
-            names = list(dict.fromkeys(map(self.get_graph_name, cells)))
+            names = list(dict.fromkeys(self.get_graph_name(run.cell) for run in runs))
             for name, is_present in zip(names, pool.map(self.runner.prepare_graph, names), strict=True):
                 if not is_present:
                     raise FileNotFoundError(f"graph {name} is not in --graphs")
-            list(pool.map(self.measure_run, controls))
-            classify_cells(self.store, cells, self.first_seed)
-            list(pool.map(self.measure_run, self.list_judged_runs(cells)))
+            list(pool.map(self.measure_run, runs))
+
+    def measure_cells(self, cells: list[GateCell]) -> None:
+        """No approximate job starts before all cells with controls are classified."""
+        controlled_cells = [cell for cell in cells if cell.has_controls]
+        self.measure_runs(
+            [
+                Run(cell, seed, role)
+                for cell in controlled_cells
+                for seed in list_classification_seeds(self.first_seed)
+                for role in ("reference", *list_control_roles(cell))
+            ]
+        )
+        classify_cells(self.store, cells, self.first_seed)
+        if all(cell.describe_cell() in self.store.is_chaotic for cell in controlled_cells):
+            self.measure_runs(self.list_judged_runs(cells))
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -221,7 +221,7 @@ def parse_arguments() -> argparse.Namespace:
         nargs=2,
         default=(0, 1),
         metavar=("INDEX", "COUNT"),
-        help="run a share of the seeds; concatenate the files runs.jsonl for --summary",
+        help="run a share of the controls and, given the concatenated files runs.jsonl, of the jobs",
     )
     parser.add_argument("--summary", action="store_true", help="only judge the stored scores")
     return parser.parse_args()

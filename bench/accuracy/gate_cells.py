@@ -4,7 +4,8 @@ from dataclasses import dataclass
 
 from bench.accuracy.runner import Settings
 
-SMALL, MEDIUM, LARGE = 100_000, 250_000, 1_000_000
+# The size from which a job is approximate by default.
+LARGE = 1_000_000
 MAIN_JOB: Settings = {"hidden": 32, "dropout": 0.1}
 NARROW: Settings = {"hidden": 32}
 LAB_MODEL: Settings = {"hidden": 256, "dropout": 0.1}
@@ -49,7 +50,6 @@ class GateCell:
         return self.node_count * (1_300 + 20 * value_count + 1_500 * self.kind.endswith("links"))
 
 
-# The most informative cells are first. Those below LARGE are exact by default, and show whether they must be.
 GATE_CELLS = [
     GateCell("road", LARGE, "main", MAIN_JOB, 5),
     GateCell("road", LARGE, "whitened", WHITENED, 3),
@@ -60,8 +60,9 @@ GATE_CELLS = [
     GateCell("road-series", LARGE, "sage", FORECAST, 2),
     GateCell("outliers", LARGE, "normalized", NORMALIZED, 2),
     GateCell("distant-signal", LARGE, "gat", GAT, 2),
-    GateCell("road-wide", LARGE, "lab", {**LAB_MODEL, "steps": 300}, 3),
-    GateCell("heterophily", LARGE, "gcn-16", {**DEEP_GCN, "steps": 300}, 2),
+    GateCell("road-wide", LARGE, "lab", {**LAB_MODEL, "steps": 300}, 3, has_controls=True),
+    GateCell("road", LARGE, "gcn-16", {**DEEP_GCN, "steps": 300}, 3, has_controls=True),
+    GateCell("road", LARGE, "gcn-16-pre-norm", {**PRE_NORM_GCN, "steps": 200}, 3, has_controls=True),
     GateCell("heterophily", LARGE, "captured", CAPTURED, 2),
     GateCell("faint-direction", LARGE, "sage", NARROW, 10, has_controls=True),
     GateCell("faint-column", LARGE, "unscaled", UNSCALED, 10, has_controls=True),
@@ -72,9 +73,4 @@ GATE_CELLS = [
     GateCell("heterophily", LARGE, "gin", GIN, 10, has_controls=True),
     GateCell("road-edges", LARGE, "sage", NARROW, 10, has_controls=True),
     GateCell("paris", LARGE, "layer-norm", LAYER_NORM, 10, has_controls=True),
-    GateCell("paris", SMALL, "layer-norm", LAYER_NORM, 10, True, 16),
-    GateCell("faint-direction", MEDIUM, "sage", NARROW, 10, has_controls=True),
-    GateCell("outliers", MEDIUM, "gcn-16-pre-norm", PRE_NORM_GCN, 1),
-    GateCell("road", MEDIUM, "main", MAIN_JOB, 3),
-    GateCell("road", SMALL, "main", MAIN_JOB, 3, block_count=16),
 ]

@@ -38,14 +38,14 @@ class RecordStore:
 
     def __init__(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
-        self._runs_path, self._steps_path = directory / "runs.jsonl", directory / "chaotic_steps.json"
+        self._runs_path, self._cells_path = directory / "runs.jsonl", directory / "chaotic_cells.json"
         self._lock = threading.Lock()
         self._runs_path.touch()
         records = [RunRecord(**json.loads(line)) for line in self._runs_path.read_text().splitlines()]
         self.records = {(record.cell, record.seed, record.role): record for record in records}
         # By cell. Only classified cells have an entry.
-        self.chaotic_steps: dict[str, list[int]] = (
-            json.loads(self._steps_path.read_text()) if self._steps_path.exists() else {}
+        self.is_chaotic: dict[str, bool] = (
+            json.loads(self._cells_path.read_text()) if self._cells_path.exists() else {}
         )
 
     def add_record(self, record: RunRecord) -> None:
@@ -53,9 +53,9 @@ class RecordStore:
             self.records[record.cell, record.seed, record.role] = record
             file.write(json.dumps(asdict(record)) + "\n")
 
-    def set_chaotic_steps(self, cell: str, steps: list[int]) -> None:
-        self.chaotic_steps[cell] = steps
-        self._steps_path.write_text(json.dumps(self.chaotic_steps))
+    def set_chaotic(self, cell: str, is_chaotic: bool) -> None:
+        self.is_chaotic[cell] = is_chaotic
+        self._cells_path.write_text(json.dumps(self.is_chaotic))
 
     def compute_gaps(self, cell: str, seed: int, roles: tuple[str, ...]) -> list[Gaps]:
         """Of those `roles` that have finished, if their reference has too."""
@@ -81,7 +81,7 @@ class RecordStore:
             for seed in self.list_seeds(cell)
             for gaps in self.compute_gaps(cell, seed, ("job",))
         ]
-        return CellGaps(cell, frozenset(self.chaotic_steps.get(cell, ())), seeds)
+        return CellGaps(cell, self.is_chaotic.get(cell, False), seeds)
 
 
 def format_runs(runs: list[Gaps]) -> list[str]:
@@ -105,12 +105,10 @@ def format_row(store: RecordStore, cell: CellGaps) -> list[str]:
         store.records[key] for seed in seeds if (key := (cell.name, seed, "reference")) in store.records
     ]
     scores = [score for run in references for step, _, score in run.scores if step == RESULT_STEP]
-    earlier_count = len(cell.chaotic_steps - {RESULT_STEP})
-    chaotic_steps = f"{'the result and ' if RESULT_STEP in cell.chaotic_steps else ''}{earlier_count} earlier"
     return [
         cell.name,
         f"{statistics.fmean(scores):.1f}" if scores else "",
-        chaotic_steps if cell.name in store.chaotic_steps else "",
+        {True: "yes", False: "no", None: ""}[store.is_chaotic.get(cell.name)],
         *format_runs([run.job for run in cell.seeds]),
         *format_runs([gaps for seed in seeds for gaps in store.compute_gaps(cell.name, seed, CONTROL_ROLES)]),
     ]
@@ -119,7 +117,7 @@ def format_row(store: RecordStore, cell: CellGaps) -> list[str]:
 def format_summary(store: RecordStore, cells: list[CellGaps]) -> str:
     """The columns of the controls include those that classified the cell."""
     columns = ["Mean final gap", "Worst gap: final, any step", "Misses: final, any step"]
-    header = ["Cell", "Reference", "Chaotic steps", "Jobs", *columns, "Controls", *columns]
+    header = ["Cell", "Reference", "Chaotic", "Jobs", *columns, "Controls", *columns]
     rows = [header, ["---"] * len(header), *(format_row(store, cell) for cell in cells)]
     lines = [f"| {' | '.join(row)} |" for row in rows]
     for judges_results, name in ((True, "results"), (False, "earlier steps")):
