@@ -222,18 +222,18 @@ These runs repeat its three seeds after the miss, and do not excuse it. Cells ha
 
 Other masks alone move the result by over a point in two of three seeds, so the cell would be chaotic at step 300. Neither part alone reproduces the miss. Three seeds cannot exclude a small delay from the corrected rows.
 
-## The third run: whole cells
+## The third run
 
-This section, down to its results, was written before the run.
+This section, down to its results, was written before any of its approximate jobs ran.
 
-The first two runs classified each last step of a cell by itself. Exact training cannot pass that on these graphs: a step at which 15% of the controls deviate counts as calm in half of the draws, and the controls had 40 misses at such steps, against the jobs' 23. **The rule was changed after two failures,** so neither run is judged again. It now classifies cells, as its statement always did:
+The first two runs classified each last step of a cell by itself. Exact training cannot pass that on these graphs: a step at which 15% of the controls deviate counts as calm in half of the draws, and the controls had 40 misses at such steps, against the jobs' 23. **The rule was changed after two failures,** so neither run is judged again. It now classifies a cell's result by itself, as before, and its earlier steps together:
 
-| Cell | Its jobs pass if |
+| A cell's result, or its earlier steps | Its jobs pass if |
 |---|---|
-| Chaotic: in at least 2 of 10 seeds of their own, a control is over a point from its reference at any judged last step | Over 20 other seeds, neither the mean gap of the result nor that of the earlier steps is significantly negative, on either split, without a correction for the number of tests. Over all such cells, jobs miss no more often than the controls of the same steps, at results and at earlier steps |
-| Any other, including each cell without controls | No job is over a point behind at any judged last step |
+| Chaotic: in at least 2 of 10 seeds of their own, a control is over a point from its reference there | Over 20 other seeds, the mean gap is not significantly negative on either split, without a correction for the number of tests. Over all such cells, jobs miss no more often than the controls of the same steps, at results and at earlier steps |
+| Otherwise, and in each cell without controls | No job is over a point behind |
 
-This is weaker for one kind of cell: one whose controls deviate only at earlier steps. A job's result there is judged by the statistics, and not by itself. Every miss of such a result is listed below.
+A first version let a deviation at any step excuse the result too. A review by a model that had not written it found that weaker than the rule's statement, which excepts only jobs without a single result. It was corrected after the classifying controls had run, and before any approximate job.
 
 - First seed 910000 gives new graphs and seeds. The list of chaotic cells is complete before any approximate job starts, on any machine.
 - The lab's model keeps its 300 steps, at which it failed, and gets controls.
