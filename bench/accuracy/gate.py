@@ -21,7 +21,7 @@ from bench.accuracy.controls import (
     CHAOTIC_SEED_COUNT,
     CLASSIFICATION_SEED_COUNT,
     RESULT_STEP,
-    is_cell_chaotic,
+    find_chaotic_groups,
     list_failures,
 )
 from bench.accuracy.gate_cells import GATE_CELLS, GateCell
@@ -61,8 +61,10 @@ def classify_cells(store: RecordStore, cells: list[GateCell], first_seed: int) -
         gaps = [
             store.compute_gaps(name, seed, CONTROL_ROLES) for seed in list_classification_seeds(first_seed)
         ]
-        if name not in store.is_chaotic and all(len(runs) == len(list_control_roles(cell)) for runs in gaps):
-            store.set_chaotic(name, is_cell_chaotic(gaps))
+        if name not in store.chaotic_groups and all(
+            len(runs) == len(list_control_roles(cell)) for runs in gaps
+        ):
+            store.set_chaotic_groups(name, find_chaotic_groups(gaps))
 
 
 def list_exported_metrics(outcome: Outcome) -> dict[int, Metrics]:
@@ -167,7 +169,7 @@ class Gate:
         """Every cell's first seed precedes the second ones. Only a chaotic cell needs controls."""
         runs = []
         for cell in cells:
-            is_chaotic = self.store.is_chaotic.get(cell.describe_cell(), False)
+            is_chaotic = bool(self.store.chaotic_groups.get(cell.describe_cell()))
             roles = ("reference", "job", *(list_control_roles(cell) if is_chaotic else ()))
             seed_count = CHAOTIC_SEED_COUNT if is_chaotic else cell.seed_count
             runs += [
@@ -200,7 +202,7 @@ class Gate:
             ]
         )
         classify_cells(self.store, cells, self.first_seed)
-        if all(cell.describe_cell() in self.store.is_chaotic for cell in controlled_cells):
+        if all(cell.describe_cell() in self.store.chaotic_groups for cell in controlled_cells):
             self.measure_runs(self.list_judged_runs(cells))
 
 
@@ -249,7 +251,7 @@ def main() -> int:
         )
         gate.measure_cells(cells)
     classify_cells(store, cells, arguments.first_seed)
-    results = [store.collect_cell(cell.describe_cell()) for cell in cells]
+    results = [store.collect_cell(cell.describe_cell(), cell.seed_count) for cell in cells]
     failures = list_failures(results)
     print(
         format_summary(store, results),

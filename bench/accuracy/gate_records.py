@@ -8,6 +8,7 @@ from pathlib import Path
 
 from bench.accuracy.controls import (
     RESULT_STEP,
+    STEP_GROUPS,
     CellGaps,
     Gaps,
     SeedGaps,
@@ -44,7 +45,7 @@ class RecordStore:
         records = [RunRecord(**json.loads(line)) for line in self._runs_path.read_text().splitlines()]
         self.records = {(record.cell, record.seed, record.role): record for record in records}
         # By cell. Only classified cells have an entry.
-        self.is_chaotic: dict[str, bool] = (
+        self.chaotic_groups: dict[str, list[str]] = (
             json.loads(self._cells_path.read_text()) if self._cells_path.exists() else {}
         )
 
@@ -53,9 +54,9 @@ class RecordStore:
             self.records[record.cell, record.seed, record.role] = record
             file.write(json.dumps(asdict(record)) + "\n")
 
-    def set_chaotic(self, cell: str, is_chaotic: bool) -> None:
-        self.is_chaotic[cell] = is_chaotic
-        self._cells_path.write_text(json.dumps(self.is_chaotic))
+    def set_chaotic_groups(self, cell: str, groups: list[str]) -> None:
+        self.chaotic_groups[cell] = groups
+        self._cells_path.write_text(json.dumps(self.chaotic_groups))
 
     def compute_gaps(self, cell: str, seed: int, roles: tuple[str, ...]) -> list[Gaps]:
         """Of those `roles` that have finished, if their reference has too."""
@@ -75,13 +76,13 @@ class RecordStore:
     def list_seeds(self, cell: str) -> list[int]:
         return sorted({seed for name, seed, _ in self.records if name == cell})
 
-    def collect_cell(self, cell: str) -> CellGaps:
+    def collect_cell(self, cell: str, expected_seed_count: int) -> CellGaps:
         seeds = [
             SeedGaps(seed, gaps, self.compute_gaps(cell, seed, CONTROL_ROLES))
             for seed in self.list_seeds(cell)
             for gaps in self.compute_gaps(cell, seed, ("job",))
         ]
-        return CellGaps(cell, self.is_chaotic.get(cell, False), seeds)
+        return CellGaps(cell, frozenset(self.chaotic_groups.get(cell, ())), seeds, expected_seed_count)
 
 
 def format_runs(runs: list[Gaps]) -> list[str]:
@@ -108,7 +109,7 @@ def format_row(store: RecordStore, cell: CellGaps) -> list[str]:
     return [
         cell.name,
         f"{statistics.fmean(scores):.1f}" if scores else "",
-        {True: "yes", False: "no", None: ""}[store.is_chaotic.get(cell.name)],
+        ", ".join(store.chaotic_groups.get(cell.name, ())),
         *format_runs([run.job for run in cell.seeds]),
         *format_runs([gaps for seed in seeds for gaps in store.compute_gaps(cell.name, seed, CONTROL_ROLES)]),
     ]
@@ -120,7 +121,7 @@ def format_summary(store: RecordStore, cells: list[CellGaps]) -> str:
     header = ["Cell", "Reference", "Chaotic", "Jobs", *columns, "Controls", *columns]
     rows = [header, ["---"] * len(header), *(format_row(store, cell) for cell in cells)]
     lines = [f"| {' | '.join(row)} |" for row in rows]
-    for judges_results, name in ((True, "results"), (False, "earlier steps")):
-        job_share, control_share = measure_miss_shares(cells, judges_results)
-        lines.append(f"At chaotic {name}, {job_share:.1%} of jobs and {control_share:.1%} of controls miss.")
+    for group in STEP_GROUPS:
+        job_share, control_share = measure_miss_shares(cells, group)
+        lines.append(f"Chaotic {group}: {job_share:.1%} of jobs and {control_share:.1%} of controls miss.")
     return "\n".join(lines)
