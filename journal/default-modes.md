@@ -32,6 +32,13 @@ This moved the check for contradictory settings out of the parser. `--wire-bits 
 
 `--exchange exact` leaves the arithmetic to the size rule, because tying the two together had denied 16 bits to most jobs. Only a staleness below 4 selects both references.
 
+## Two settings that the first version got wrong
+
+| Setting | Problem | Decision |
+|---|---|---|
+| `--precision int16` | In 0.4.1 it rounded only stale steps, so a small job kept the promise of accuracy. Applied to every step, it ended 3.5 points behind on a plateau | The admission gives a job that is exact by its size fp32, and a large one averages its weights as with `mixed`. Deciding this in `select_precision` would have needed no rule for `--resume-from`, but every kernel test on a small graph would silently have tested fp32 |
+| `--rebalance off` | Its blocks never move, yet cost up to 8% more work | It keeps them. The flag changes no result, can change in a continuation, and is how users get a reproducible run of their default job. One block per worker would give that run another digest |
+
 ## Jobs of earlier releases
 
 An unfinished job with the guard continues with exact rows. Keeping its background rows without the alarms would have given up its promise.

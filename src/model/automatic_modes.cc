@@ -21,9 +21,20 @@ JobConfig resolve_automatic_modes(const ModelSpec& spec) {
   if (config.exchange == "auto") {
     config.exchange = format_exchange_scheme(find_implied_exchange_scheme(config).value_or(
         is_approximate ? ExchangeScheme::kCorrected : ExchangeScheme::kExact));
+    if (config.precision == "int16" && config.exchange == "exact" && config.staleness >= kMinStaleBound &&
+        !is_approximate) {
+      config.precision = "fp32";
+    }
   }
   if (is_automatic_precision(config.precision)) {
     config.precision = is_approximate && uses_subgraphs(spec) ? "mixed" : "fp32";
+  }
+  return config;
+}
+
+JobConfig resolve_stored_modes(JobConfig config) {
+  if (config.exchange == "auto" && select_exchange_scheme(config) == ExchangeScheme::kExact) {
+    config.precision = "fp32";
   }
   return config;
 }

@@ -29,9 +29,10 @@ void load_optional_array(const google::protobuf::RepeatedField<float>& field, st
 
 bool averages_approximate_weights(const JobConfig& config) {
   const ExchangeScheme scheme = select_exchange_scheme(config);
-  const bool is_mixed = config.precision == "mixed" && config.staleness >= kMinStaleBound;
+  const bool is_rounded =
+      (config.precision == "mixed" || config.precision == "int16") && config.staleness >= kMinStaleBound;
   return !is_whitened(config) &&
-         (scheme == ExchangeScheme::kCorrected || (scheme == ExchangeScheme::kExact && is_mixed));
+         (scheme == ExchangeScheme::kCorrected || (scheme == ExchangeScheme::kExact && is_rounded));
 }
 
 // The average step has the mean age of the cached rows, which is (S + 1) / 2.

@@ -13,6 +13,7 @@
 #include "common/scope_exit.h"
 #include "dataset/partition/block_map.h"
 #include "exchange/corrected_coding.h"
+#include "model/automatic_modes.h"
 #include "training/block_group.h"
 #include "training/block_mover.h"
 #include "training/model_state.h"
@@ -187,7 +188,8 @@ void JobRunner::accept_assignment(const proto::Assignment& assignment) {
 
 void JobRunner::train_partition(RunState& run, PeerMesh& mesh) {
   const proto::Assignment& assignment = run.get_assignment();
-  const JobConfig config = parse_job_config(nlohmann::json::parse(assignment.config_json()));
+  const JobConfig config =
+      resolve_stored_modes(parse_job_config(nlohmann::json::parse(assignment.config_json())));
   if (config.trace_rows) {
     trace_writer_.open_trace(assignment);
   }

@@ -23,6 +23,7 @@ ModelSpec make_spec(const std::string& settings, uint64_t node_count = kMinAppro
 std::string describe_modes(ModelSpec spec) {
   spec.config = resolve_automatic_modes(spec);
   EXPECT_EQ(parse_job_config(format_job_config(spec.config)), spec.config);
+  EXPECT_EQ(resolve_stored_modes(spec.config), spec.config);
   ModelSpec other_size = spec;
   other_size.node_count = other_size.train_count = spec.node_count < kMinApproximateNodeCount ? 1 << 30 : 1;
   EXPECT_EQ(resolve_automatic_modes(other_size), spec.config);
@@ -57,7 +58,11 @@ TEST(AutomaticModesTest, SettingsOverrideTheSize) {
            {R"({"synchronous_steps": 5})", "corrected fp32", "corrected mixed"},
            {R"({"row_tolerance": 0.01})", "exact fp32", "corrected mixed"},
            {R"({"precision": "fp32"})", "exact fp32", "corrected fp32"},
-           {R"({"precision": "int16"})", "exact int16", "corrected int16"},
+           {R"({"precision": "int16"})", "exact fp32", "corrected int16"},
+           {R"({"precision": "int16", "wire_bits": 32})", "exact fp32", "exact int16"},
+           {R"({"precision": "int16", "exchange": "exact"})", "exact int16", "exact int16"},
+           {R"({"precision": "int16", "staleness": 0})", "exact int16", "exact int16"},
+           {R"({"precision": "int16", "guard": false})", "background int16", "background int16"},
            {R"({"precision": "bf16"})", "exact fp32", "corrected mixed"},
            {R"({"model": "gin", "early_stopping_evaluations": 3})", "exact fp32", "corrected mixed"},
            {R"({"model": "gat"})", "exact fp32", "corrected fp32"},
@@ -65,6 +70,12 @@ TEST(AutomaticModesTest, SettingsOverrideTheSize) {
     EXPECT_EQ(describe_modes(make_spec(settings, 1000, 100)), small_modes) << settings;
     EXPECT_EQ(describe_modes(make_spec(settings)), large_modes) << settings;
   }
+}
+
+TEST(AutomaticModesTest, TheExactStepsOfAnEarlierReleasesJobStayInFp32) {
+  EXPECT_EQ(resolve_stored_modes({.precision = "int16"}).precision, "fp32");
+  EXPECT_EQ(resolve_stored_modes({.staleness = 0, .precision = "int16"}).precision, "fp32");
+  EXPECT_EQ(resolve_stored_modes({.guard = false, .precision = "int16"}).precision, "int16");
 }
 
 TEST(AutomaticModesTest, AForecastCountsTheSensorsOfEachWindowOfItsBatch) {

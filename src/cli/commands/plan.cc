@@ -18,6 +18,7 @@
 #include "exchange/schedule.h"
 #include "model/architecture.h"
 #include "model/automatic_modes.h"
+#include "model/precision.h"
 #include "program/program.h"
 #include "training/job_map.h"
 #include "training/resource_estimate.h"
@@ -191,7 +192,7 @@ Json compute_plan(const PlanOptions& options) {
       {"workers", options.worker_count},
       {"block_count", graph.blocks.size()},
       {"threads", config.threads},
-      {"precision", config.precision},
+      {"precision", select_precision(job.spec) == Precision::kFloat32 ? "fp32" : config.precision},
       {"exchange", predict_exchange(job)},
       {"is_step_time_calibrated", job.calibration.has_value()},
       {"network_mbit_per_second", options.network_mbit_per_second},
@@ -232,8 +233,9 @@ void print_partitions(Json partitions) {
 
 void print_plan(const Json& plan) {
   const bool is_measured = !plan["boundary_node_share"].is_null();
-  fmt::print("{} nodes and {} edges on {} workers{}\n", plan["node_count"].dump(), plan["edge_count"].dump(),
-             plan["workers"].dump(), is_measured ? "" : ", with assumed shares");
+  fmt::print("{} nodes and {} edges on {} workers, in {} blocks{}\n", plan["node_count"].dump(),
+             plan["edge_count"].dump(), plan["workers"].dump(), plan["block_count"].dump(),
+             is_measured ? "" : ", with assumed shares");
   for (const char* key : {"boundary_node_share", "cut_edge_share", "halo_rows_per_node", "load_imbalance"}) {
     if (!plan[key].is_null()) {
       fmt::print("  {:<31}{:.4f}\n", key, plan[key].get<double>());

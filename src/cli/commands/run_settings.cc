@@ -77,17 +77,12 @@ void add_unrecorded_names(const nlohmann::json& summary, nlohmann::json& setting
 
 bool has_settings_of_run(const nlohmann::json& summary, const nlohmann::json& settings) {
   const nlohmann::json& config = summary.at("config");
+  nlohmann::json given;
   for (const auto& [name, value] : config.items()) {
-    const nlohmann::json setting = settings.value(get_flag_name(name), value);
-    const bool is_automatic =
-        setting == "auto" ||
-        (setting == 0 && (name == "threads" || name == "blocks" || name == "wire_bits")) ||
-        (name == "precision" && is_automatic_precision(setting.get<std::string>()));
-    if (setting != value && !is_automatic) {
-      return false;
-    }
+    given[name] = settings.value(get_flag_name(name), value);
   }
-  return summary.at("dataset_checksum") == settings.at(kDatasetChecksumKey);
+  return merge_job_settings(config, given) == config &&
+         summary.at("dataset_checksum") == settings.at(kDatasetChecksumKey);
 }
 
 std::vector<SettingChange> list_changed_settings(const nlohmann::json& recorded,

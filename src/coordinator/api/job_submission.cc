@@ -231,6 +231,7 @@ void plan_submission(const Dataset& dataset, Submission& submission, LayoutCache
   if (!is_checkpoint_upload(submission) && submission.partition_maps.empty()) {
     validate_exchange_settings(submission.config);
   }
+  const bool requests_int16 = submission.config.precision == "int16";
   submission.config = resolve_automatic_modes(make_model_spec(submission.config, info));
   submission.predicted_config = resolve_automatic_modes(make_model_spec(submission.predicted_config, info));
   validate_job_for_dataset(submission.config, info);
@@ -248,6 +249,11 @@ void plan_submission(const Dataset& dataset, Submission& submission, LayoutCache
     submission.notes = describe_unused_settings(make_model_spec(submission.config, info));
     std::ranges::move(describe_unused_exchange_settings(submission.config),
                       std::back_inserter(submission.notes));
+    if (requests_int16 && submission.config.precision != "int16") {
+      submission.notes.emplace_back(
+          "--precision int16 has no effect, because this job is small and therefore exact; "
+          "--exchange exact applies it, without the promise of accuracy.");
+    }
   }
   submission.dataset_checksum = info.checksum;
   submission.selection_metric = get_selection_metric(make_model_spec(submission.config, info));

@@ -19,9 +19,10 @@ def list_digests(run):
     return [record["weights_digest"] for record in run.read_history()]
 
 
-def test_a_small_job_has_the_bits_of_its_reference(small_dataset, tmp_path):
+@pytest.mark.parametrize("precision", ["auto", "int16"])
+def test_a_small_job_has_the_bits_of_its_reference(precision, small_dataset, tmp_path):
     flags = ("--dropout", 0.1, "--steps", 12, "--rebalance", "off")
-    run = train_graph(small_dataset, tmp_path / "default", 2, *flags)
+    run = train_graph(small_dataset, tmp_path / "default", 2, *flags, "--precision", precision)
     reference = train_graph(small_dataset, tmp_path / "reference", 2, *flags, "--staleness", 0)
 
     assert get_modes(run) == ("exact", "fp32")
@@ -47,6 +48,9 @@ def test_a_large_job_is_approximate_from_its_first_step_as_planned(tmp_path):
 
     assert get_modes(run) == (plan["exchange"], plan["precision"]) == ("corrected", "mixed")
     assert [record["exchange_mode"] for record in run.read_history()] == ["stale"] * 3
+    assert run.read_summary()["block_count"] == plan["block_count"] > 2
+    fixed_run = train_graph(dataset, tmp_path / "fixed", 2, *flags, "--steps", 3, "--rebalance", "off")
+    assert list_digests(fixed_run) == list_digests(run)
 
 
 @pytest.mark.parametrize(
@@ -64,6 +68,15 @@ def test_plan_predicts_the_modes_from_sizes(node_count, training_share, expected
     assert (plan["exchange"], plan["precision"]) == expected_modes
 
 
+def test_plan_prints_the_blocks_and_the_precision_that_the_model_has():
+    command = ("plan", "--nodes", 10**7, "--edges", 10**8, "--workers", 8, "--skip-timing", "--blocks", 24)
+
+    text = run_halograph(*command, "--precision", "int16").stdout
+    assert "on 8 workers, in 24 blocks" in text
+    assert "precision=int16, exchange=corrected" in text
+    assert "precision=fp32" in run_halograph(*command, "--precision", "int16", "--model", "gat").stdout
+
+
 def test_synchronous_steps_make_a_small_job_corrected_after_them(small_dataset, tmp_path):
     flags = ("--steps", 9, "--rebalance", "off")
     run = train_graph(small_dataset, tmp_path / "run", 2, *flags, "--synchronous-steps", 5)
@@ -74,11 +87,16 @@ def test_synchronous_steps_make_a_small_job_corrected_after_them(small_dataset, 
     assert list(map(str.__eq__, list_digests(run), list_digests(reference))) == [True] * 5 + [False] * 4
 
 
-def test_released_settings_without_an_effect_get_a_note_and_can_be_repeated(small_dataset, tmp_path):
-    flags = ("--precision", "bf16", "--wire-bits", 4, "--workers", 2, "--checkpoint")
+@pytest.mark.parametrize("precision", ["bf16", "int16"])
+def test_released_settings_without_an_effect_get_a_note_and_can_be_repeated(
+    precision, small_dataset, tmp_path
+):
+    flags = ("--precision", precision, "--wire-bits", 4, "--workers", 2, "--checkpoint")
     first_command = ("train", small_dataset, *flags, "--steps", 2, "--output", tmp_path / "first")
 
-    assert "wire_bits=4 has no effect" in run_halograph(*first_command).stderr
+    notes = run_halograph(*first_command).stderr
+    assert "wire_bits=4 has no effect" in notes
+    assert ("--precision int16 has no effect" in notes) == (precision == "int16")
     run_halograph(*first_command)
     run = train_graph(
         small_dataset, tmp_path / "resumed", 2, *flags[:4], "--resume-from", tmp_path / "first", "--steps", 4
