@@ -383,11 +383,26 @@ def report_fresh_history(job):
         entry["max_staleness"] = 0
 
 
-# For a job with the corrected exchange.
+def run_blocks_on_two_workers(job):
+    (_, path), trace = max(job.traces.items(), key=lambda item: sum(1 for _ in item[1].read_lines()))
+    job.traces["another-worker", path] = trace
+
+
+def omit_pass_of_one_block(job):
+    edit_trace_events(
+        job,
+        "use_corrected",
+        lambda event: (event["step"] % 10, event["partition"]) == (1, 1) and event.update(event="none"),
+    )
+
+
+# For a job with the corrected exchange and several blocks per worker.
 CORRECTED_FALSIFICATIONS = [
     (Promise.TRACED_STALENESS, use_corrected_rows_beyond_the_bound),
     (Promise.TRACE_MATCHES, report_younger_corrected_rows),
     (Promise.TRACE_MATCHES, omit_keyframes),
     (Promise.TRACE_MATCHES, send_no_corrections),
     (Promise.REPORTED_STALENESS, report_fresh_history),
+    (Promise.EACH_PASS_ONCE, run_blocks_on_two_workers),
+    (Promise.EACH_PASS_ONCE, omit_pass_of_one_block),
 ]

@@ -113,18 +113,21 @@ def test_promises_hold_for_stale_jobs_with_hubs(tmp_path):
     run_checker(tmp_path / "run", *flags, "--faults", "kill_worker", "lose_cache")
 
 
-def test_promises_hold_for_corrected_jobs_with_the_mixed_format(tmp_path):
+def test_promises_hold_for_corrected_jobs_with_the_mixed_format_and_moving_blocks(tmp_path, monkeypatch):
+    monkeypatch.setenv("HALOGRAPH_RANDOM_MOVE_SEED", "1")
     # With three layers and dropout, nearly every row is corrected in every step, so keyframes change no age.
     flags = ["--no-namespaces", "--workload", "main", "--config", json.dumps({"steps": 200, "layers": 4})]
     summaries = run_checker(tmp_path / "run", *flags, "--faults", "kill_worker", "lose_cache", "kill_worker")
-    assert all(summary["fresh_step_count"] == 0 for summary in summaries)
+    assert all((summary["fresh_step_count"], summary["block_count"]) == (0, 12) for summary in summaries)
     check_reduced_precision(tmp_path / "run")
     job = next(
         job
         for job in Evidence(load_records(tmp_path / "run/records"), 0.001).jobs.values()
-        if job.submission["role"] == "disturbed" and job.result
+        if (job.submission["label"], job.submission["role"]) == ("elastic", "disturbed") and job.result
     )
-    assert not check_job_traces(job).violations
+    report = check_job_traces(job)
+    assert not report.violations
+    assert report.feature_counts["traced moves of blocks"] > 0
     for promise, falsify_job in CORRECTED_FALSIFICATIONS:
         falsified_job = copy.deepcopy(job)
         falsify_job(falsified_job)

@@ -170,8 +170,9 @@ def check_divergence(
     is_rebuilt = summary["cache_rebuild_count"] > 0
     if summary["digest_comparable"]:
         report.check_promise(Promise.SAME_DIGEST, False, message)
-    elif was_resized(job, first["generation"]) or (
-        summary["rebalance_count"] > 0 and may_map_have_changed(job, first["generation"])
+    elif not job.submission["config"].get("blocks") and (
+        was_resized(job, first["generation"])
+        or (summary["rebalance_count"] > 0 and may_map_have_changed(job, first["generation"]))
     ):
         report.confirmed_counts[Promise.JUSTIFIED_DIVERGENCE] += 1
     elif is_rebuilt and not evidence.records["fault"]:

@@ -12,10 +12,10 @@ from ..records import Record
 from ..report import Promise, Report
 from .corrected_rows import RowVersions
 
-TRACE_NAME = re.compile(r"trace\.generation-(\d+)\.partition-(\d+)\.jsonl")
+TRACE_NAME = re.compile(r"trace\.generation-(\d+)\.partition-\d+\.jsonl")
 # A wide run has hundreds of millions of these lines, too many to parse each as JSON.
 FRAME_EVENT = re.compile(
-    r'\{"event":"(send|receive)","generation":[0-9]+,"partition":[0-9]+,"peer":([0-9]+),"version":([0-9]+),'
+    r'\{"event":"(send|receive)","generation":[0-9]+,"partition":([0-9]+),"peer":([0-9]+),"version":([0-9]+),'
     r'("channels":[^]]+],"phases":[^]]+]),"byte_count":([0-9]+),"checksum":"([^"]+)"}'
 )
 # A peer, and the layout of some frames: their "channels" and "phases" as logged, or their "channel".
@@ -24,11 +24,13 @@ Stream = tuple[int, str]
 
 @dataclass
 class TraceSummary:
-    """Of one partition in one generation. A frame's text starts with "version byte_count checksum"."""
+    """Of one block in one generation. A frame's text starts with "version byte_count checksum"."""
 
     sent_frames: dict[Stream, list[str]] = field(default_factory=lambda: defaultdict(list))
     received_frames: dict[Stream, list[str]] = field(default_factory=lambda: defaultdict(list))
     staleness_by_step: dict[int, int] = field(default_factory=dict)
+    # A crash may have cut the log off from this step on.
+    first_incomplete_step: int = -1
     # By sender and channel, the last received version of each phase.
     received_versions: dict[tuple[int, str], dict[int, int]] = field(
         default_factory=lambda: defaultdict(dict)
@@ -103,12 +105,13 @@ def check_ages(
     summary.staleness_by_step[step] = max(summary.staleness_by_step.get(step, 0), *ages)
 
 
-def check_reader(job: JobEvidence, name: str, lines: Iterable[str], report: Report) -> TraceSummary:
-    summary = TraceSummary()
+def check_trace(job: JobEvidence, name: str, lines: Iterable[str], report: Report) -> dict[int, TraceSummary]:
+    """Returns a summary for each block that the trace's worker has run."""
+    summaries: dict[int, TraceSummary] = defaultdict(TraceSummary)
     for line in lines:
         if match := FRAME_EVENT.fullmatch(line):
-            event_name, peer_text, version_text, layout, byte_count, checksum = match.groups()
-            peer, version = int(peer_text), int(version_text)
+            event_name, block_text, peer_text, version_text, layout, byte_count, checksum = match.groups()
+            summary, peer, version = summaries[int(block_text)], int(peer_text), int(version_text)
             frame = f"{version_text} {byte_count} {checksum}"
             if event_name == "send":
                 summary.sent_frames[peer, layout].append(frame)
@@ -118,14 +121,38 @@ def check_reader(job: JobEvidence, name: str, lines: Iterable[str], report: Repo
                 for channel in channels:
                     summary.received_versions[peer, channel].update(versions)
         elif (event := json.loads(line))["event"] == "use":
-            check_use(job, name, event, summary, report)
+            check_use(job, name, event, summaries[event["partition"]], report)
         elif event["event"] == "use_corrected":
-            check_corrected_use(job, name, event, summary, report)
+            check_corrected_use(job, name, event, summaries[event["partition"]], report)
         elif event["event"] in ("send_corrections", "receive_corrections"):
-            record_corrections(event, summary)
+            record_corrections(event, summaries[event["partition"]])
         elif event["event"] in ("send", "receive"):
             raise ValueError(f"{name} has a line that does not match FRAME_EVENT: {line}")
-    return summary
+    return summaries
+
+
+def merge_traces(name: str, traces: list[dict[int, TraceSummary]], report: Report) -> dict[int, TraceSummary]:
+    """By block, from the traces of one generation. A block that has moved is in several of them."""
+    end_steps = [
+        max((step for summary in trace.values() for step in summary.staleness_by_step), default=-1)
+        for trace in traces
+    ]
+    may_blocks_move = any(len(trace) > 1 for trace in traces)
+    merged_summaries: dict[int, TraceSummary] = defaultdict(TraceSummary)
+    for trace, end_step in zip(traces, end_steps, strict=True):
+        for block, summary in trace.items():
+            merged = merged_summaries[block]
+            repeated_steps = merged.staleness_by_step.keys() & summary.staleness_by_step.keys()
+            message = f"{name}: two workers ran block {block} in the steps"
+            report.check_promise(Promise.EACH_PASS_ONCE, not repeated_steps, message, repeated_steps)
+            report.feature_counts["traced moves of blocks"] += bool(merged.staleness_by_step)
+            merged.staleness_by_step |= summary.staleness_by_step
+            merged.first_incomplete_step = min(end_steps) if may_blocks_move else end_step
+            for stream, frames in summary.sent_frames.items():
+                merged.sent_frames[stream] += frames
+            for stream, frames in summary.received_frames.items():
+                merged.received_frames[stream] += frames
+    return merged_summaries
 
 
 def check_frames(job: JobEvidence, summaries: dict[tuple[int, int], TraceSummary], report: Report) -> None:
@@ -137,7 +164,7 @@ def check_frames(job: JobEvidence, summaries: dict[tuple[int, int], TraceSummary
             unsent_frames = [frame for frame in frames if frame not in sent_frames]
             report.confirmed_counts[Promise.TRACE_MATCHES] += len(frames) - len(unsent_frames)
             for frame in unsent_frames:
-                if int(frame.split()[0]) >= max(sender_summary.staleness_by_step, default=-1):
+                if int(frame.split()[0]) >= sender_summary.first_incomplete_step:
                     report.undecided_counts[Promise.TRACE_MATCHES] += 1
                     continue
                 message = f"{job.job_id} generation {generation}: {reader} received, but {sender} never sent,"
@@ -187,7 +214,7 @@ def check_passes(job: JobEvidence, summaries: dict[tuple[int, int], TraceSummary
     for step, partition_count in enumerate(partition_counts):
         for partition in range(partition_count):
             summary = summaries.get((generations[step], partition)) or TraceSummary()
-            if step >= next(reversed(summary.staleness_by_step), -1):
+            if step >= summary.first_incomplete_step:
                 report.undecided_counts[Promise.EACH_PASS_ONCE] += 1
                 continue
             message = f"{job.job_id} has no trace of step {step} on partition {partition}"
@@ -196,11 +223,17 @@ def check_passes(job: JobEvidence, summaries: dict[tuple[int, int], TraceSummary
 
 def check_job_traces(job: JobEvidence) -> Report:
     report = Report()
-    summaries = {}
+    traces_by_generation = defaultdict(list)
     for (worker, path), trace in job.traces.items():
         if match := TRACE_NAME.search(path):
-            summary = check_reader(job, f"{worker} {path}", trace.read_lines(), report)
-            summaries[int(match[1]), int(match[2])] = summary
+            traces_by_generation[int(match[1])].append(
+                check_trace(job, f"{worker} {path}", trace.read_lines(), report)
+            )
+    summaries = {
+        (generation, block): summary
+        for generation, traces in traces_by_generation.items()
+        for block, summary in merge_traces(f"{job.job_id} generation {generation}", traces, report).items()
+    }
     check_frames(job, summaries, report)
     check_history_staleness(job, summaries, report)
     check_passes(job, summaries, report)

@@ -102,7 +102,7 @@ SCENARIOS = {
     ),
     "main": Scenario(
         (*CRASHES, *PREEMPTIONS, *MAP_CHANGES, "lose_cache", "silence_busy_worker", "isolate_machine"),
-        ("corrected steps", "restarts at a stale step", "comparable digests", "moves"),
+        ("corrected steps", "restarts at a stale step", "comparable digests", "traced moves of blocks"),
         (Promise.ACCURACY,),
         workload="main",
         config={},

@@ -93,13 +93,13 @@ SHAPES = {
         worker_counts=(4, 3),
         slow_worker_indexes=SLOW_WORKER_INDEXES,
     ),
-    # The main benchmark's settings.
+    # The main benchmark's settings, with the modes and the blocks that its size selects.
     "main": Shape(
         make_low_cut_graph,
         (400, 1000),
         worker_counts=(4, 3),
         config={"model": "sage", "exchange": "corrected", "precision": "mixed", "wire_bits": 8}
-        | {"staleness": 8, "dropout": 0.1, "evaluation_interval": 13},
+        | {"staleness": 8, "dropout": 0.1, "evaluation_interval": 13, "blocks": 12},
         slow_worker_indexes=SLOW_WORKER_INDEXES,
     ),
     "background": Shape(
