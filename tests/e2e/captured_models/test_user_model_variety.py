@@ -205,6 +205,31 @@ def test_layer_has_the_outputs_and_gradients_of_pytorch(name, dataset, run_job, 
     assert_first_step(run, module, compute_cross_entropy(module))
 
 
+class LogarithmOfNeighbors(torch.nn.Module):
+    """Many of its hidden values are far below the codec's error, so their corrected copies are negative."""
+
+    def __init__(self):
+        super().__init__()
+        self.conv, self.output = layers.SAGEConv(DATA.num_features, 16), torch.nn.Linear(16, CLASS_COUNT)
+
+    def forward(self, x, edge_index):
+        source, destination = edge_index
+        hidden = (10 * self.conv(x, edge_index).tanh()).exp()
+        messages = (hidden[source] + hidden[destination]).log()
+        return self.output(geometric.utils.scatter(messages, destination, dim_size=len(x), reduce="mean"))
+
+
+def test_pass_whose_cached_rows_give_no_finite_gradient_is_repeated(dataset, run_job, tmp_path):
+    torch.manual_seed(0)
+    module = LogarithmOfNeighbors()
+    flags = ("--model", halograph.export_model(module, DATA, tmp_path), "--steps", 10, "--threads", 1)
+    run = run_job(dataset, *flags, "--synchronous-steps", 8)
+
+    assert run.read_summary()["config"]["exchange"] == "corrected"
+    assert [record["exchange_mode"] for record in run.read_history()] == ["fresh"] * 10
+    assert run.read_losses() == run_job(dataset, *flags, "--staleness", 0).read_losses()
+
+
 class FeatureWeightedConv(layers.GCNConv):
     def forward(self, x, edge_index, edge_attr):
         return super().forward(x, edge_index, edge_attr[:, 0].abs())
