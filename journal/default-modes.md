@@ -45,6 +45,19 @@ An unfinished job with the guard continues with exact rows. Keeping its backgrou
 
 A speculative job has up to 256 stale steps that no check has confirmed, and its loss may already be on a shifted plateau. It therefore repeats them from its stored state before its next step or its result. That is the only part of the rollback that remains. Restarting the job at that earlier state would need no code in the trainer, but its saved step would fall.
 
+## The guard's hard graphs
+
+`test_exchange_accuracy.py` forces corrected rows and the mixed format on the small jobs that had defeated late rows, and requires each to end within a point. The jobs below are left out, because their controls, with initial weights perturbed by 0.1%, miss too. They are exact by default, and the gate has large cells of their kinds. Cells have the final gap of single runs.
+
+| Job | Corrected and mixed | Control |
+|---|---|---|
+| `rare-labels`, 175 steps, four seeds | +0.7, -15.5, +1.6, -4.1 | -1.2 and -9.9 for the two misses |
+| Upstream sums with a cut of 77% | -3.6 | +3.2 |
+| A plateau that begins at step 200, two seeds | -9.3, -12.8 | +10.5, -8.9 |
+| A 5-layer GCN on an uncentered tree of 6,000 nodes, after 128 exact steps: mean and worst of nine seeds | -0.6, -5.7 | -0.3, -3.6 in the same seed |
+
+The last job's test had required a mean of four seeds within a point, which its controls fail too, with -1.3. The same model on the tree of 20,000 nodes replaces it: eight seeds ended between -0.2 and +0.5, so that test needs no mean. With `--exchange background --wire-bits 4`, which has no promise, the small tree ends 15 points behind.
+
 ## The warning
 
 The score of a stable job on 500 validation nodes often falls by a point between evaluations, which is five nodes. So a fall counts only above the score's standard error. The first half of a job is left out, because an early fall does not make the result depend on the last step.

@@ -21,10 +21,11 @@ from bench.accuracy.scalable_graphs import (
     write_real_graph,
 )
 from bench.accuracy.sensor_graphs import SENSOR_GENERATORS
+from bench.accuracy.slow_graphs import SLOW_GENERATORS
 from bench.accuracy.task_graphs import TASK_GENERATORS
 
 ALL_GENERATORS = GENERATORS | SENSOR_GENERATORS | FEATURE_GENERATORS | TASK_GENERATORS | HELD_OUT_GENERATORS
-ALL_GENERATORS |= RAW_DATA_GENERATORS
+ALL_GENERATORS |= RAW_DATA_GENERATORS | SLOW_GENERATORS
 SPLIT_FILES = {"validation": "valid_index.npy", "test": "test_index.npy"}
 # For a graph without its own assignment.
 DEFAULT_PARTITION_COUNT = 16

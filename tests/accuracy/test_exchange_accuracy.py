@@ -9,6 +9,7 @@ from bench.accuracy.runner import Job, Runner
 
 # What the defaults are for a large graph.
 APPROXIMATE = {"exchange": "corrected", "precision": "mixed"}
+DEEP_GCN = {"model": "gcn", "input_projection": True, "linear_head": "on", "hidden": 32, "layers": 5}
 
 
 @pytest.fixture(scope="module")
@@ -37,6 +38,38 @@ def test_corrected_rows_are_within_the_limit_on_a_graph_that_late_rows_fail(runn
 
     assert min(corrected_gaps) > -1
     assert statistics.median(late_gaps) < -5
+
+
+@pytest.mark.parametrize(
+    ("graph", "worker_count", "settings"),
+    [
+        ("payments", 8, {"hidden": 32, "steps": 300}),
+        ("river-network", 8, {"hidden": 32, "steps": 300}),
+        ("critical-bridges", 16, {"hidden": 32, "dropout": 0.1, "steps": 170}),
+        ("critical-bridges", 8, {"hidden": 16, "steps": 350}),
+        ("purchases", 12, {"steps": 400, "seed": 8815}),
+        ("supply-tiers", 12, {"hidden": 32, "steps": 150}),
+        (
+            "keyword-links",
+            4,
+            {"hidden": 128, "layers": 2, "dropout": 0.1, "learning_rate": 0.03, "steps": 150},
+        ),
+        ("keyword-links", 4, {"hidden": 32, "layer_norm": True, "weight_decay": 5e-4, "steps": 150}),
+        (
+            "rare-fraud",
+            4,
+            {"model": "gat", "precision": "fp32", "class_weights": "balanced", "hidden": 32, "steps": 150},
+        ),
+        ("uncentered-tree", 4, DEEP_GCN | {"dropout": 0.3, "steps": 400, "seed": 3}),
+        ("upstream-sums-18", 4, {"hidden": 32, "steps": 165, "seed": 8}),
+        ("upstream-sums-10", 4, {"hidden": 16, "steps": 560, "seed": 80005}),
+        ("early-plateau", 2, {"hidden": 16, "steps": 140}),
+        ("late-plateau", 2, {"hidden": 16, "steps": 140}),
+    ],
+)
+def test_approximate_job_is_within_the_limit_on_a_hard_graph(runner, graph, worker_count, settings):
+    """Late rows fail these jobs, or nearly. journal/default-modes.md lists those that are too chaotic."""
+    assert measure_gap(runner, graph, worker_count, APPROXIMATE | settings) > -1
 
 
 def test_main_job_is_within_the_limit(runner):
