@@ -176,14 +176,16 @@ TEST(SimulationTest, JobsWithTheDefaultSettingsSurviveFaults) {
     JobScenario& job = scenario.jobs[0];
     job.config = make_large_job_config(160, job.config.seed);
     job.submitted_step_count = job.config.steps;
-    // Without a spare, a long fault or a slow worker changes the partition map.
+    // Without a spare, a long fault or a slow worker moves blocks or, with one each, changes their map.
     job.worker_count = scenario.worker_count;
+    job.config.blocks = scenario.seed % 3 == 0 ? 0 : 2 * job.worker_count + 1;
     scenario.initial_slowdown = scenario.seed % 2 == 0 ? 4 : 1;
     scenario.fault_mix = FaultMix::kAny;
     scenario.fault_count = 8;
     scenario.max_fault_interval = scenario.step_time * job.config.steps / job.worker_count;
   }
   expect_events(scenarios, {"corrected step after a new map", "corrected row read from the cache",
+                            "job shrank with the same blocks", "digest comparable after blocks moved",
                             "history continues across a recovery"});
 }
 
@@ -217,6 +219,8 @@ TEST(SimulationTest, RandomMovesOfBlocksKeepTheDigestUnderFaults) {
       if (scenario.seed % 4 == 0) {
         job.config.exchange = "exact";
         job.config.staleness = 0;
+      } else if (scenario.seed % 2 == 1 && job.config.model != "gat") {
+        job.config.precision = "mixed";
       }
     }
   }

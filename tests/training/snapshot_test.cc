@@ -75,8 +75,15 @@ TEST(BackgroundSnapshotTest, RestoringOrExtendingAJobWithDelayCompensationChange
   const MemoryGraph graph = make_memory_graph(300);
   JobConfig config = {
       .hidden = 16, .steps = 160, .learning_rate = 0.2, .exchange = "background", .synchronous_steps = 8};
-  const proto::ModelState expected = run_job(graph, config, 3).state;
-  ASSERT_GT(expected.background().compensation_gain(), 0);
+  std::vector<Step> compensated_steps;
+  const auto record_gain = [&](Trainer& trainer, Transport& transport) {
+    const proto::ModelState& state = trainer.get_model_state();
+    if (transport.get_partition() == 0 && state.background().compensation_gain() > 0) {
+      compensated_steps.push_back(state.step());
+    }
+  };
+  const proto::ModelState expected = run_job(graph, config, 3, record_gain).state;
+  ASSERT_THAT(compensated_steps, testing::Contains(testing::AnyOf(29, 59, 89, 119)));
   EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
               serialize_message(expected));
   for (const Step step_count : {30, 60, 90, 120}) {
@@ -98,11 +105,12 @@ TEST(BackgroundSnapshotTest, RestoringOrExtendingAJobWithDelayCompensationChange
   }
 }
 
-const JobConfig kStale = {.hidden = 16, .steps = 30, .wire_bits = 4, .guard = false, .precision = "int16"};
+const JobConfig kBackgroundJob = {
+    .hidden = 16, .steps = 30, .wire_bits = 4, .guard = false, .precision = "int16"};
 
 // Replaces partition 1's cache state at step 12 with change_caches(that of step 11, that of step 12).
 JobOutcome run_with_changed_caches(const std::function<Bytes(const Bytes&, const Bytes&)>& change_caches) {
-  return run_job(make_memory_graph(600), kStale, 3, [&](Trainer& trainer, Transport& transport) {
+  return run_job(make_memory_graph(600), kBackgroundJob, 3, [&](Trainer& trainer, Transport& transport) {
     if (trainer.get_model_state().step() != 11) {
       return;
     }
@@ -126,9 +134,9 @@ TEST(CacheRebuildTest, OneMissingOrOlderCacheRebuildsAllWithFreshSteps) {
   EXPECT_TRUE(missing.state.history(16).is_fresh());
   EXPECT_FALSE(missing.state.history(17).is_fresh());
   EXPECT_EQ(missing.state.history(17).max_staleness(), 1);
-  EXPECT_THAT(
-      missing.get_losses(),
-      testing::Pointwise(testing::DoubleNear(0.03), run_job(make_memory_graph(600), kStale, 3).get_losses()));
+  EXPECT_THAT(missing.get_losses(),
+              testing::Pointwise(testing::DoubleNear(0.03),
+                                 run_job(make_memory_graph(600), kBackgroundJob, 3).get_losses()));
 }
 
 TEST(CacheRebuildTest, RefusesMalformedCacheStates) {
@@ -144,10 +152,10 @@ TEST(CacheRebuildTest, RefusesMalformedCacheStates) {
 TEST(CacheRebuildTest, ContinuesOnAnotherPartitionMapAndWithMoreSteps) {
   const MemoryGraph graph = make_memory_graph(600);
   std::vector<Snapshot> snapshots(3);
-  run_job(graph, kStale, 3, [&](Trainer& trainer, Transport& transport) {
+  run_job(graph, kBackgroundJob, 3, [&](Trainer& trainer, Transport& transport) {
     snapshots[transport.get_partition()] = trainer.take_snapshot();
   });
-  JobConfig config = kStale;
+  JobConfig config = kBackgroundJob;
   config.steps = 40;
   const JobOutcome outcome = run_job(graph, config, 2, [&](Trainer& trainer, Transport& transport) {
     if (trainer.get_model_state().step() == 0) {
@@ -161,9 +169,9 @@ TEST(CacheRebuildTest, ContinuesOnAnotherPartitionMapAndWithMoreSteps) {
 
 TEST(InitialWeightsTest, OnlyTheSeedsOwnWeightsHaveASingleStartUpPass) {
   const MemoryGraph graph = make_memory_graph(600);
-  const ModelSpec spec = make_model_spec(kStale, graph.get_info());
+  const ModelSpec spec = make_model_spec(kBackgroundJob, graph.get_info());
   const auto count_fresh_steps = [&](const std::vector<float>& weights) {
-    const JobOutcome outcome = run_job(graph, kStale, 3, [&](Trainer& trainer, Transport& transport) {
+    const JobOutcome outcome = run_job(graph, kBackgroundJob, 3, [&](Trainer& trainer, Transport& transport) {
       if (trainer.get_model_state().step() == 0) {
         trainer.start_generation(transport, 1, make_initial_model_state(spec, weights), {});
       }
@@ -171,7 +179,7 @@ TEST(InitialWeightsTest, OnlyTheSeedsOwnWeightsHaveASingleStartUpPass) {
     return std::ranges::count_if(outcome.state.history(), &proto::StepRecord::is_fresh);
   };
   EXPECT_EQ(count_fresh_steps(make_initial_weights(spec)), 1);
-  EXPECT_EQ(count_fresh_steps(load_parameters(spec, run_job(graph, kStale, 3).state).weights), 9);
+  EXPECT_EQ(count_fresh_steps(load_parameters(spec, run_job(graph, kBackgroundJob, 3).state).weights), 9);
 }
 
 TEST(ModelStateTest, RefusesMalformedStatesAndThoseOfAnotherModel) {

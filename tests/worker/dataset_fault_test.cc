@@ -19,7 +19,8 @@ class DatasetFaultTest : public WorkerFixture {
       if (location.ends_with("blocked")) {
         ++dataset_open_count_;
         std::shared_future(future_).wait();
-        EXPECT_TRUE(*options.is_cancelled);
+        // A test releases the read before its loader ends.
+        EXPECT_TRUE(wait_until([&] { return options.is_cancelled->load(); }));
       }
       return std::make_unique<MemoryDataset>(graph_);
     };
