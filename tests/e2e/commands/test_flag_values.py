@@ -6,12 +6,9 @@ from pathlib import Path
 
 import halograph
 import pytest
-from e2e_support import BINARY, run_halograph, train_graph
+from e2e_support import run_halograph, train_graph
 
-
-@pytest.fixture(autouse=True)
-def select_binary(monkeypatch):
-    monkeypatch.setenv("HALOGRAPH_BINARY", str(BINARY))
+pytestmark = pytest.mark.usefixtures("python_package_environment")
 
 
 def test_an_empty_output_is_refused_before_training(small_dataset, tmp_path):

@@ -10,6 +10,8 @@ import halograph
 import numpy as np
 import pytest
 from e2e_support import RunDirectory, make_community_graph, prepare_graph, run_halograph, train_graph
+from e2e_support.job_kinds import format_flags
+from e2e_support.protobuf import encode_varint
 
 pytestmark = pytest.mark.usefixtures("python_package_environment")
 
@@ -34,10 +36,6 @@ FORWARD_PASS = {"steps": 0, "threads": 1, "output_scores": "on"}
 
 class RefusalError(Exception):
     pass
-
-
-def format_flags(options):
-    return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
 
 
 def make_graph(class_count=4):
@@ -65,10 +63,6 @@ def remove_metadata(source, destination, names=None):
     text = json.dumps(header, sort_keys=True, separators=(",", ":")).encode()
     destination.write_bytes(len(text).to_bytes(8, "little") + text + data)
     return destination
-
-
-def encode_varint(value):
-    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + encode_varint(value >> 7)
 
 
 def encode_model_state(weights_path):

@@ -2,10 +2,11 @@
 
 import shutil
 import threading
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 
 import pytest
 from e2e_support import EndlessJob, wait_until
+from e2e_support.range_server import serve_directory
 from e2e_support.series import make_sensor_graph
 
 FLAGS = (
@@ -32,36 +33,16 @@ def dataset(tmp_path_factory):
 @pytest.fixture
 def server(dataset):
     """Counts the bytes of the series that it sends. A request for them blocks while `is_open` is not set."""
+    server = SimpleNamespace(series_byte_counts=[], is_open=threading.Event())
 
-    class RangeHandler(BaseHTTPRequestHandler):
-        def do_GET(self):
-            path = dataset.parent / self.path.lstrip("/")
-            data = path.read_bytes()
-            first, last = map(int, self.headers.get("Range", f"bytes=0-{len(data)}")[6:].split("-"))
-            body = data[first : last + 1]
-            if path.name == "series_0.bin":
-                server.series_byte_counts.append(len(body))
-                server.is_open.wait()
-            self.send_response(206 if "Range" in self.headers else 200)
-            self.send_header("Content-Range", f"bytes {first}-{first + len(body) - 1}/{len(data)}")
-            self.send_header("Content-Length", str(len(body)))
-            self.end_headers()
-            self.wfile.write(body)
+    def observe_reply(file_name, byte_count):
+        if file_name == "series_0.bin":
+            server.series_byte_counts.append(byte_count)
+            server.is_open.wait()
 
-        def log_message(self, *_):
-            pass
-
-    class Server(ThreadingHTTPServer):
-        request_queue_size = 64
-
-    with Server(("127.0.0.1", 0), RangeHandler) as server:
-        server.series_byte_counts = []
-        server.is_open = threading.Event()
-        server.root = f"http://127.0.0.1:{server.server_port}"
-        threading.Thread(target=server.serve_forever).start()
+    with serve_directory(dataset.parent, observe_reply) as server.root:
         yield server
         server.is_open.set()
-        server.shutdown()
 
 
 def test_a_killed_worker_changes_no_digest(start_cluster, dataset, tmp_path):

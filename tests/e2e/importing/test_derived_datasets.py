@@ -9,7 +9,7 @@ from pathlib import Path
 import halograph
 import numpy as np
 import pytest
-from e2e_support import BINARY, prepare_graph, run_halograph
+from e2e_support import prepare_graph, run_halograph
 from e2e_support.dataset_reader import read_dataset
 from e2e_support.tables import write_tables
 
@@ -19,9 +19,7 @@ ALTITUDES = np.random.default_rng(1).uniform(0, 3000, NODE_COUNT).astype(np.floa
 ROWS = np.arange(NODE_COUNT)
 
 
-@pytest.fixture(autouse=True)
-def select_binary(monkeypatch):
-    monkeypatch.setenv("HALOGRAPH_BINARY", str(BINARY))
+pytestmark = pytest.mark.usefixtures("python_package_environment")
 
 
 def run_derivation(dataset, output_directory, *flags, exit_status=0, **files):

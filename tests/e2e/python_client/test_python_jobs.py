@@ -18,9 +18,7 @@ from e2e_support.mock_coordinator import JOB_ID, run_mock_coordinator
 ENDLESS_JOB = {"workers": 2, "hidden": 8, "steps": 1_000_000}
 
 
-@pytest.fixture(autouse=True)
-def select_binary(monkeypatch):
-    monkeypatch.setenv("HALOGRAPH_BINARY", str(BINARY))
+pytestmark = pytest.mark.usefixtures("python_package_environment")
 
 
 @pytest.fixture

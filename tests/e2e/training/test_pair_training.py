@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from e2e_support import make_community_graph, run_halograph
 from e2e_support.graphs import move_targets_to_pairs, prepare_task_graphs
+from e2e_support.series import hash_keys
 
 torch = pytest.importorskip("torch")
 metrics = pytest.importorskip("sklearn.metrics")
@@ -169,17 +170,6 @@ def test_captured_encoder_that_reads_edge_features_refuses_to_ignore_them(datase
     flags = ("--model", halograph.export_model(encoder, data, tmp_path / "model"), "--edge-features", "off")
     result = run_halograph("plan", dataset, "--workers", 2, *flags, exit_status=1)
     assert "reads edge_attr, but edge_features is off" in result.stderr
-
-
-def hash_keys(seed, *keys):
-    """As in src/common/random.h."""
-    increment, modulus = 0x9E3779B97F4A7C15, 2**64
-    for key in (0, *keys):
-        seed = (seed + increment * (key + 1)) % modulus
-        seed = (seed ^ seed >> 30) * 0xBF58476D1CE4E5B9 % modulus
-        seed = (seed ^ seed >> 27) * 0x94D049BB133111EB % modulus
-        seed ^= seed >> 31
-    return seed
 
 
 def add_first_negatives(graph, candidates, negatives_per_link):
