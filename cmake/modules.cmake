@@ -10,9 +10,9 @@ function(group_sources result include_directory)
   set(compiled_sources)
   set(groups)
   foreach(source ${ARGN})
-    # Highway includes such a file once per instruction set.
-    file(STRINGS ${source} highway_lines REGEX "hwy/foreach_target")
-    if(highway_lines)
+    # Highway includes a file of the first kind once per instruction set.
+    file(STRINGS ${source} ungrouped_lines REGEX "hwy/foreach_target|^// Compiled alone")
+    if(ungrouped_lines)
       list(APPEND compiled_sources ${source})
       continue()
     endif()

@@ -12,7 +12,7 @@ REPOSITORY = Path(__file__).resolve().parents[1]
 ANONYMOUS_NAMESPACE = re.compile(r"^namespace \{$(.*?)^\}  // namespace$", re.MULTILINE | re.DOTALL)
 # clang-format does not indent the members of a namespace.
 DEFINED_NAME = re.compile(
-    r"^(?:struct|class|enum class) (\w+)|^(?!template|using|namespace)[a-zA-Z][^=(\n]* (\w+)(?:\(| =)",
+    r"^(?:struct|class|enum class) (\w+)|^(?!template|using|namespace)[a-zA-Z][^=(\n]* (\w+)(?:[({]| =)",
     re.MULTILINE,
 )
 
@@ -21,7 +21,7 @@ def list_grouped_sources() -> list[Path]:
     settings = (REPOSITORY / "cmake/modules.cmake").read_text()
     (ungrouped_modules,) = re.findall(r"^set\(ungrouped_modules (.*)\)$", settings, re.MULTILINE)
     modules = (path for path in (REPOSITORY / "src").iterdir() if path.name not in ungrouped_modules.split())
-    sources = (source for module in modules for source in module.rglob("*.cc"))
+    sources = (source for module in (*modules, REPOSITORY / "tests") for source in module.rglob("*.cc"))
     return sorted(source for source in sources if "hwy/foreach_target" not in source.read_text())
 
 

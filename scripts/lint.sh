@@ -18,8 +18,10 @@ check_cpp_format() {
   list_files '*.cc' '*.h' | xargs -0 clang-format-19 --dry-run -Werror
 }
 
+# In CI, this takes the time that the tests leave.
 run_clang_tidy() {
-  list_files '*.cc' | xargs -0 "$python" scripts/run_clang_tidy.py --jobs "${HALOGRAPH_BUILD_JOBS:-$(nproc)}"
+  list_files '*.cc' |
+    xargs -0 chrt --idle 0 "$python" scripts/run_clang_tidy.py --jobs "${HALOGRAPH_BUILD_JOBS:-$(nproc)}"
 }
 
 check_shell_scripts() {

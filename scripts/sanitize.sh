@@ -36,7 +36,9 @@ check_sanitizers() {
   cmake -S . -B "$build_directory" -G Ninja -DCMAKE_CXX_FLAGS='-Og -g1' -DHALOGRAPH_SANITIZERS="$1" \
     -DHALOGRAPH_BUILD_TESTS=OFF -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold \
     --log-level=WARNING
-  cmake --build "$build_directory" --parallel $(((${HALOGRAPH_BUILD_JOBS:-$(nproc)} + 1) / 2)) --target halograph -- --quiet
+  # In CI, this takes the time that the tests leave.
+  chrt --idle 0 cmake --build "$build_directory" --parallel $(((${HALOGRAPH_BUILD_JOBS:-$(nproc)} + 1) / 2)) \
+    --target halograph -- --quiet
 
   mkdir "$directory"
   export ASAN_OPTIONS=log_path=$directory/report UBSAN_OPTIONS=log_path=$directory/report

@@ -131,7 +131,7 @@ TEST(AllReduceTest, ASlowPartitionSendsOnlyItsOwnTerms) {
   }
 }
 
-Bytes make_payload(PartitionId source, PartitionId destination, int round) {
+Bytes make_round_payload(PartitionId source, PartitionId destination, int round) {
   return hash_keys(round, source, destination) % 5 == 0 ? ""
                                                         : fmt::format("{}>{}#{}", source, destination, round);
 }
@@ -151,14 +151,15 @@ TEST_P(CollectiveTest, OverlappingRoundsDeliverEachPayloadToItsNeighbor) {
     constexpr std::array<uint8_t, 3> kTags = {1, 2, 1};
     for (const int round : {0, 1, 2}) {
       std::vector<Bytes> payloads(neighbors.size());
-      std::ranges::transform(neighbors, payloads.begin(),
-                             [&](PartitionId neighbor) { return make_payload(partition, neighbor, round); });
+      std::ranges::transform(neighbors, payloads.begin(), [&](PartitionId neighbor) {
+        return make_round_payload(partition, neighbor, round);
+      });
       all_to_all.start_round(kTags[round], payloads, TrafficClass::kBoundary);
     }
     for (const int round : {1, 0, 2}) {
       const std::vector<Bytes> payloads = all_to_all.finish_round(kTags[round]);
       for (size_t index = 0; index < neighbors.size(); ++index) {
-        EXPECT_EQ(payloads.at(index), make_payload(neighbors[index], partition, round));
+        EXPECT_EQ(payloads.at(index), make_round_payload(neighbors[index], partition, round));
       }
     }
   });
@@ -175,7 +176,7 @@ TEST_P(CollectiveTest, PairedRoundsDeliverPayloadsInsideAndOutsideThePairing) {
   const auto make_sparse_payload = [](Pairing pairing, PartitionId source, PartitionId destination) {
     const bool is_sent =
         pairing.contains_pair(source, destination) || hash_keys(source, destination) % 30 == 0;
-    return is_sent ? make_payload(source, destination, static_cast<int>(pairing.residue)) : "";
+    return is_sent ? make_round_payload(source, destination, static_cast<int>(pairing.residue)) : "";
   };
   const std::vector<Pairing> pairings = {{8, 0}, {8, 3}, {1, 0}, {5, 4}, {5, 4}, {300, 7}};
   run_partitions_in_memory(GetParam(), [&](Transport& transport) {
@@ -294,8 +295,8 @@ TEST_P(CollectiveTest, ExchangeWithAllTransposesThePayloads) {
     std::vector<Bytes> payloads;
     std::vector<Bytes> expected;
     for (PartitionId other = 0; other < GetParam(); ++other) {
-      payloads.push_back(make_payload(transport.get_partition(), other, 0));
-      expected.push_back(make_payload(other, transport.get_partition(), 0));
+      payloads.push_back(make_round_payload(transport.get_partition(), other, 0));
+      expected.push_back(make_round_payload(other, transport.get_partition(), 0));
     }
     EXPECT_EQ(exchange_with_all(transport, payloads, TrafficClass::kSetup), expected);
   });

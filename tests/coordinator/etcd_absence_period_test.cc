@@ -20,7 +20,7 @@ class AbsencePeriodTest : public testing::Test {
 
   // Fetches until `status_count` supervisors count as present. That begins between the two recorded times.
   void fetch_statuses(size_t status_count) {
-    EtcdTestCluster::wait_until("the statuses", [&] {
+    wait_until("the statuses", [&] {
       earliest_time_ = get_system_runtime().get_time();
       statuses_ = member_.fetch_statuses();
       latest_time_ = get_system_runtime().get_time();
@@ -64,7 +64,7 @@ TEST_F(AbsencePeriodTest, ThirdThatReachesNobodyIsOmittedAfter15Seconds) {
   const auto third = cluster_.serve_fixed_status(1, isolated_report);
   // It counts as absent only once the peer has answered too.
   const Instant start_time = get_system_runtime().get_time();
-  EtcdTestCluster::wait_until("the omission of the third", [&] {
+  wait_until("the omission of the third", [&] {
     fetch_statuses(2);
     return statuses_.contains("coordinator-2");
   });

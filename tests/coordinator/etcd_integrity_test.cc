@@ -22,8 +22,6 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::Pair;
 
-constexpr auto& wait_until = EtcdTestCluster::wait_until;
-const std::string kStoredKey = "halograph/test/data/saved";
 const std::string kLeaderKey = "halograph/test/election/leader";
 const std::string kTermKey = "halograph/test/election/term";
 const std::string kPromotionKey = "halograph/test/election/promotion";

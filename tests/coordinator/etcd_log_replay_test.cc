@@ -55,7 +55,7 @@ TEST(EtcdLogReplayTest, SourceInvitesNoPartnerWhileItsMembersAreOutdated) {
     servers.push_back(serve_supervisor_status(config, config.coordinators[index], handle_request));
   }
 
-  EtcdTestCluster::wait_until("the start of the source", [&] { return start_member_safely(source); });
+  wait_until("the start of the source", [&] { return start_member_safely(source); });
 
   EXPECT_GT(request_count, kOutdatedResponseCount);
   EXPECT_THAT(source.get_status().invited_wait_ids, testing::ElementsAre(2));

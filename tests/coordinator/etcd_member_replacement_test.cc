@@ -17,9 +17,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto& wait_until = EtcdTestCluster::wait_until;
-constexpr const char* kStoredKey = "halograph/test/data/saved";
-
 // Of coordinator 0, which starts as a source only once another supervisor has reached it.
 SupervisorStatus fetch_status_as_peer(EtcdTestCluster& cluster) {
   const ClusterConfig& config = cluster.get_config();

@@ -29,7 +29,7 @@ class CounterWriter {
 
   void wait_for_increment() const {
     const int count = acknowledged_count_;
-    EtcdTestCluster::wait_until("an increment", [&] { return acknowledged_count_ > count; });
+    wait_until("an increment", [&] { return acknowledged_count_ > count; });
   }
 
  private:

@@ -19,9 +19,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto& wait_until = EtcdTestCluster::wait_until;
-constexpr const char* kStoredKey = "halograph/test/data/saved";
-
 enum class Loss { kEmpty, kOldCopy };
 
 void PrintTo(Loss loss, std::ostream* output) { *output << (loss == Loss::kEmpty ? "Empty" : "OldCopy"); }
@@ -280,7 +277,7 @@ TEST(EtcdRestartTest, ALearnerWithoutALogIsNoSecondLossBesideADamagedDatabase) {
   cluster.remove_voter(2);
   {
     SupervisedMember learner = cluster.make_supervised_member(2);
-    EtcdTestCluster::wait_until("the learner to start", [&] { return start_member_safely(learner); });
+    wait_until("the learner to start", [&] { return start_member_safely(learner); });
     cluster.kill_all_stores();
   }
   std::filesystem::remove_all(MemberDirectory(cluster.get_directory(2)).get_data_path());

@@ -21,8 +21,6 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::Pair;
 
-constexpr auto& wait_until = EtcdTestCluster::wait_until;
-
 uint64_t wait_for_term(EtcdTestCluster& cluster) {
   return cluster.get_store(cluster.wait_for_leader()).get_leadership().value().term;
 }

@@ -227,7 +227,7 @@ void EtcdTestCluster::restore_directory(int index) {
   fs::rename(get_directory(index) += ".backup", get_directory(index));
 }
 
-void EtcdTestCluster::wait_until(const std::string& description, const std::function<bool()>& is_ready) {
+void wait_until(const std::string& description, const std::function<bool()>& is_ready) {
   Runtime& runtime = get_system_runtime();
   std::string last_error = "none";
   for (const Instant deadline = runtime.get_time() + 2min; runtime.get_time() < deadline;) {

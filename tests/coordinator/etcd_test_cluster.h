@@ -15,6 +15,11 @@
 
 namespace halograph {
 
+constexpr const char* kStoredKey = "halograph/test/data/saved";
+
+// Throws kTimeout after two minutes. An Error from `is_ready` counts as false.
+void wait_until(const std::string& description, const std::function<bool()>& is_ready);
+
 // While it exists, a shell script is the first etcd in PATH. No supervisor may run when it begins or ends.
 class EtcdScript {
  public:
@@ -84,9 +89,6 @@ class EtcdTestCluster {
   // Copies a directory while its member is paused, and replaces a stopped member's directory with the copy.
   void back_up_directory(int index);
   void restore_directory(int index);
-
-  // Throws kTimeout after two minutes. An Error from `is_ready` counts as false.
-  static void wait_until(const std::string& description, const std::function<bool()>& is_ready);
 
  private:
   Duration member_removal_timeout_;

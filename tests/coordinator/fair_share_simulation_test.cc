@@ -21,7 +21,7 @@ constexpr int kFloodingUser = 0;
 constexpr double kHour = 3600;
 constexpr double kArrivalSeconds = 14 * 24 * kHour;
 constexpr double kTickSeconds = 30;
-constexpr double kSliceSeconds = 1800;
+constexpr double kTimeSliceSeconds = 1800;
 // Of a start and of a stop, during which a job holds its workers and computes nothing.
 constexpr double kSetupSeconds = 30;
 constexpr double kSaveSeconds = 30;
@@ -118,7 +118,7 @@ class QueueSimulation {
 
  private:
   SchedulingInput make_input() const {
-    SchedulingInput input{.idle_worker_count = idle_count_, .time_slice_seconds = kSliceSeconds};
+    SchedulingInput input{.idle_worker_count = idle_count_, .time_slice_seconds = kTimeSliceSeconds};
     for (const SimulatedJob* job : unfinished_) {
       input.entries.push_back(job->entry);
     }
@@ -193,7 +193,7 @@ class QueueSimulation {
   // Covers the time since the previous decision, whose outcome is input_.
   void account_interval() {
     const double seconds = time_ - std::exchange(decision_time_, time_);
-    accumulate_usage(usage_, input_.entries, input_.idle_worker_count, seconds, kSliceSeconds);
+    accumulate_usage(usage_, input_.entries, input_.idle_worker_count, seconds, kTimeSliceSeconds);
     std::vector<double> demands(kUserCount);
     std::vector<bool> is_running(kUserCount);
     for (const SchedulingEntry& entry : input_.entries) {
@@ -242,7 +242,7 @@ class QueueSimulation {
       job.slice_run_seconds = job.keeps_slice ? job.slice_run_seconds : 0;
     } else if (entry.phase == kWithinSlice &&
                job.slice_run_seconds >=
-                   compute_time_slice_seconds(kSetupSeconds + kSaveSeconds, kSliceSeconds)) {
+                   compute_time_slice_seconds(kSetupSeconds + kSaveSeconds, kTimeSliceSeconds)) {
       entry.phase = kAfterSlice;
     }
     has_changed_ |= entry.phase != previous_phase;
@@ -322,7 +322,7 @@ TEST_P(FairShareSimulationTest, FloodStarvesNoUser) {
   EXPECT_EQ(result.unfinished_job_count, 0);
   EXPECT_LT(result.longest_user_wait_seconds, 48 * kHour);
   EXPECT_LT(get_percentile(result.training_waits, 50), get_percentile(previous.training_waits, 50));
-  EXPECT_LT(result.short_waits.back(), kSliceSeconds / 6);
+  EXPECT_LT(result.short_waits.back(), kTimeSliceSeconds / 6);
   EXPECT_LT(convert_to_percent(result.slice_switch_worker_seconds), 2);
   EXPECT_GT(compute_utilization_percent(result), compute_utilization_percent(previous));
   EXPECT_LT(compute_misallocated_percent(result), compute_misallocated_percent(previous));

@@ -14,7 +14,7 @@
 namespace halograph {
 namespace {
 
-constexpr uint32_t kSide = 6;
+constexpr uint32_t kSmallGridSide = 6;
 
 class DatasetTest : public testing::Test {
  protected:
@@ -57,19 +57,19 @@ class DatasetTest : public testing::Test {
     write_dataset_file(kManifestFileName, format_dataset_manifest(manifest));
   }
 
-  PreparedGraph graph_{kSide * kSide, make_grid_endpoints(kSide)};
+  PreparedGraph graph_{kSmallGridSide * kSmallGridSide, make_grid_endpoints(kSmallGridSide)};
   ThreadPool pool_{2};
 };
 
 TEST_F(DatasetTest, ReadsAnySubsetOfShards) {
   const auto dataset = open_dataset(graph_.get_path());
-  std::vector<ShardId> all_shards(kSide * kSide);
+  std::vector<ShardId> all_shards(kSmallGridSide * kSmallGridSide);
   std::iota(all_shards.begin(), all_shards.end(), 0);
   const auto input_ids = dataset->read_shards(all_shards, pool_).input_node_ids;
 
   const ShardData data = dataset->read_shards(std::vector<ShardId>{0, 1, 2, 9, 20, 21, 35}, pool_);
   ASSERT_EQ(data.input_node_ids.size(), 7);
-  const std::vector<uint32_t> endpoints = make_grid_endpoints(kSide);
+  const std::vector<uint32_t> endpoints = make_grid_endpoints(kSmallGridSide);
   for (size_t row = 0; row < data.shards.size(); ++row) {
     const InputNodeId node = input_ids[data.shards[row]];
     EXPECT_EQ(data.features[row], node);
@@ -90,7 +90,8 @@ TEST_F(DatasetTest, ReadsAnySubsetOfShards) {
 
 TEST_F(DatasetTest, RefusesADatasetThatChanged) {
   const auto dataset = open_dataset(graph_.get_path());
-  const PreparedGraph other_graph(kSide * kSide + 1, make_grid_endpoints(kSide - 1));
+  const PreparedGraph other_graph(kSmallGridSide * kSmallGridSide + 1,
+                                  make_grid_endpoints(kSmallGridSide - 1));
   std::filesystem::remove_all(graph_.get_path());
   EXPECT_THAT([&] { open_dataset(graph_.get_path()); }, throws_error(ErrorCode::kNotFound, "not a dataset"));
   std::filesystem::rename(other_graph.get_path(), graph_.get_path());

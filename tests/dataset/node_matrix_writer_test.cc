@@ -9,7 +9,7 @@
 namespace halograph {
 namespace {
 
-constexpr size_t kNodeCount = 300'000;
+constexpr size_t kMatrixRowCount = 300'000;
 constexpr size_t kWidth = 9;
 
 class NodeMatrixWriterTest : public testing::Test {
@@ -30,10 +30,10 @@ class NodeMatrixWriterTest : public testing::Test {
 };
 
 TEST_F(NodeMatrixWriterTest, SortsShuffledRowsAfterAnyOrderedOnesAndFillsTheOthers) {
-  for (const size_t ordered_count : {size_t{0}, size_t{100'000}, kNodeCount - 1, kNodeCount}) {
-    NodeRowWriter writer(path_, kNodeCount, kWidth, context_);
-    std::vector<float> expected(kNodeCount * kWidth, -1);
-    const size_t other_count = kNodeCount - ordered_count;
+  for (const size_t ordered_count : {size_t{0}, size_t{100'000}, kMatrixRowCount - 1, kMatrixRowCount}) {
+    NodeRowWriter writer(path_, kMatrixRowCount, kWidth, context_);
+    std::vector<float> expected(kMatrixRowCount * kWidth, -1);
+    const size_t other_count = kMatrixRowCount - ordered_count;
     for (size_t index = 0; index < ordered_count + other_count / 2; ++index) {
       const size_t node = index < ordered_count ? index : ordered_count + (index + 1) * 7919 % other_count;
       const std::span values = std::span(expected).subspan(node * kWidth, kWidth);
@@ -47,13 +47,13 @@ TEST_F(NodeMatrixWriterTest, SortsShuffledRowsAfterAnyOrderedOnesAndFillsTheOthe
 }
 
 TEST_F(NodeMatrixWriterTest, MergesShuffledEntriesInTheOrderOfTheirPositions) {
-  NodeEntryWriter writer(path_, std::vector<uint32_t>(kNodeCount, 2), kWidth, context_);
-  std::vector<float> expected(kNodeCount * kWidth, 0);
-  for (uint32_t index = 0; index < kNodeCount / 2; ++index) {
-    const uint32_t node = index * 7919 % kNodeCount;
+  NodeEntryWriter writer(path_, std::vector<uint32_t>(kMatrixRowCount, 2), kWidth, context_);
+  std::vector<float> expected(kMatrixRowCount * kWidth, 0);
+  for (uint32_t index = 0; index < kMatrixRowCount / 2; ++index) {
+    const uint32_t node = index * 7919 % kMatrixRowCount;
     const uint32_t column = index % kWidth;
     writer.add_entry({node, column, 2}, /*position=*/(uint64_t{1} << 44) + index);
-    writer.add_entry({node, column, 1}, /*position=*/kNodeCount + index);
+    writer.add_entry({node, column, 1}, /*position=*/kMatrixRowCount + index);
     expected[node * kWidth + column] = 12;
   }
   writer.finish_file([](const MatrixEntry& entry, uint64_t /*position*/, float old_value) {

@@ -13,15 +13,15 @@
 namespace halograph {
 namespace {
 
-constexpr uint32_t kWidth = 20;
-constexpr uint32_t kStride = pad_column_count(kWidth);
+constexpr uint32_t kCodedWidth = 20;
+constexpr uint32_t kStride = pad_column_count(kCodedWidth);
 constexpr CorrectionSettings kSettings = {.seed = 1, .tolerance = 0.03, .keyframe_interval = 8};
 
 // Row r drifts at a speed that grows with r, from none on. The columns have different means.
-std::vector<float> make_rows(uint32_t row_count, Step step) {
+std::vector<float> make_drifting_rows(uint32_t row_count, Step step) {
   std::vector<float> values(size_t{row_count} * kStride);
   for (size_t index = 0; index < values.size(); ++index) {
-    if (const size_t column = index % kStride; column < kWidth) {
+    if (const size_t column = index % kStride; column < kCodedWidth) {
       const size_t row_index = index / kStride;
       const float speed = 0.05F * static_cast<float>(row_index) / static_cast<float>(row_count);
       values[index] = 0.3F * static_cast<float>(column) + 4 * convert_to_unit_interval(hash_keys(index)) +
@@ -38,14 +38,14 @@ class Link {
 
   Bytes send_rows(Step step, bool has_gradients = false) {
     sender.start_pass(step, settings, nullptr);
-    const MatrixView rows = sender.start_round({0, has_gradients, kWidth, offsets_, kNoOffsets});
-    std::ranges::copy(make_rows(offsets_[1], step), rows.get_row(0));
+    const MatrixView rows = sender.start_round({0, has_gradients, kCodedWidth, offsets_, kNoOffsets});
+    std::ranges::copy(make_drifting_rows(offsets_[1], step), rows.get_row(0));
     return sender.encode_frames()[0];
   }
 
   std::vector<float> receive_rows(Step step, const Bytes& frame) {
     reader.start_pass(step, settings, &trace_);
-    reader.start_round({0, false, kWidth, kNoOffsets, offsets_});
+    reader.start_round({0, false, kCodedWidth, kNoOffsets, offsets_});
     const MatrixView rows = reader.decode_frames({frame});
     return {rows.get_row(0), rows.get_row(rows.row_count)};
   }
@@ -100,13 +100,14 @@ TEST(CorrectedCodingTest, TheErrorIsWithinTheToleranceAndAsReported) {
     for (Step step = 0; step < 10; ++step) {
       const Bytes frame = link.send_rows(step, has_gradients);
       const std::vector<float> used_rows = link.receive_rows(step, frame);
-      const std::vector<float> fresh_rows = make_rows(kRowCount, step);
+      const std::vector<float> fresh_rows = make_drifting_rows(kRowCount, step);
       double squared_errors = 0;
       for (size_t index = 0; index < used_rows.size(); ++index) {
-        squared_errors += index % kStride < kWidth ? std::pow(used_rows[index] - fresh_rows[index], 2) : 0;
+        squared_errors +=
+            index % kStride < kCodedWidth ? std::pow(used_rows[index] - fresh_rows[index], 2) : 0;
       }
       // The values' mean absolute deviation is 1.
-      const double error = std::sqrt(squared_errors / (kRowCount * kWidth));
+      const double error = std::sqrt(squared_errors / (kRowCount * kCodedWidth));
       const CorrectionSums& sums =
           has_gradients ? link.sender.get_gradient_sums() : link.sender.get_embedding_sums();
       EXPECT_THAT(error / (has_gradients ? 0.3 : 0.03), testing::AllOf(testing::Gt(0.3), testing::Lt(1)));
@@ -151,7 +152,7 @@ TEST(CorrectedCodingTest, AKeyframeNeedsNoStateAndOtherStepsOnlyTheReadersCaches
 // Without their padding.
 void append_rows(const MatrixView& rows, std::vector<float>& values) {
   for (uint32_t row = 0; row < rows.row_count; ++row) {
-    values.insert(values.end(), rows.get_row(row), rows.get_row(row) + kWidth);
+    values.insert(values.end(), rows.get_row(row), rows.get_row(row) + kCodedWidth);
   }
 }
 
@@ -180,15 +181,16 @@ TEST(CorrectedCodingTest, EachOfManyPairsDecodesAsItWouldAlone) {
       const std::array<uint32_t, 2> slots = {0, offsets[sender + 1] - offsets[sender]};
       const std::array<uint32_t, 2> no_slots = {0, 0};
       sending_codings[sender].start_pass(step, kSettings, nullptr);
-      std::ranges::copy(make_rows(slots[1], step + sender),
-                        sending_codings[sender].start_round({0, false, kWidth, slots, no_slots}).get_row(0));
+      std::ranges::copy(
+          make_drifting_rows(slots[1], step + sender),
+          sending_codings[sender].start_round({0, false, kCodedWidth, slots, no_slots}).get_row(0));
       frames.push_back(sending_codings[sender].encode_frames()[0]);
       reference_codings[sender].start_pass(step, kSettings, nullptr);
-      reference_codings[sender].start_round({0, false, kWidth, no_slots, slots});
+      reference_codings[sender].start_round({0, false, kCodedWidth, no_slots, slots});
       append_rows(reference_codings[sender].decode_frames({frames.back()}), expected);
     }
     reader->start_pass(step, kSettings, nullptr);
-    reader->start_round({0, false, kWidth, no_offsets, offsets});
+    reader->start_round({0, false, kCodedWidth, no_offsets, offsets});
     std::vector<float> values;
     append_rows(reader->decode_frames(frames), values);
     ASSERT_TRUE(values == expected) << step;

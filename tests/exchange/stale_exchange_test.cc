@@ -15,7 +15,7 @@
 namespace halograph {
 namespace {
 
-constexpr uint32_t kWidth = 16;
+constexpr uint32_t kCachedWidth = 16;
 constexpr int kPointCount = 2;
 
 using RowFunction = std::function<float(InputNodeId node, Step step, uint32_t column)>;
@@ -42,7 +42,7 @@ class ExchangeDriver {
     const RowRange halo = {owned.end, owned.end + get_graph().halo_count};
     std::vector<float> inputs;
     for (const InputNodeId node : get_graph().input_node_ids) {
-      for (uint32_t column = 0; column < kWidth; ++column) {
+      for (uint32_t column = 0; column < kCachedWidth; ++column) {
         inputs.push_back(compute_value(node, step, column));
       }
     }
@@ -60,13 +60,13 @@ class ExchangeDriver {
       }
       exchange_.send_gradients(point);
       exchange_.wait_for_gradients(point);
-      std::fill_n(outputs_.begin(), owned.end * kWidth, 0);
+      std::fill_n(outputs_.begin(), owned.end * kCachedWidth, 0);
       call_on_tiles(&StaleBoundary::add_remote_gradients, point, owned, outputs_, nullptr);
     }
   }
 
   std::span<const float> get_row(LocalRowId row) const {
-    return std::span(outputs_).subspan(row * kWidth, kWidth);
+    return std::span(outputs_).subspan(row * kCachedWidth, kCachedWidth);
   }
 
  private:
@@ -82,8 +82,9 @@ class ExchangeDriver {
                      Arguments... arguments) {
     constexpr LocalRowId kTileRows = 37;
     for (LocalRowId row = rows.begin; row < rows.end; row += kTileRows) {
-      (exchange_.*method)(point, {{row, std::min(row + kTileRows, rows.end)}, &values[row * kWidth], kWidth},
-                          arguments...);
+      (exchange_.*method)(
+          point, {{row, std::min(row + kTileRows, rows.end)}, &values[row * kCachedWidth], kCachedWidth},
+          arguments...);
     }
   }
 
@@ -95,7 +96,7 @@ class ExchangeDriver {
 };
 
 ExchangeSettings make_settings(int64_t staleness_bound, uint32_t wire_bits, bool corrects_drift = false) {
-  return {0, kPointCount, kWidth, wire_bits, staleness_bound, corrects_drift};
+  return {0, kPointCount, kCachedWidth, wire_bits, staleness_bound, corrects_drift};
 }
 
 // Column 0 is the node, column 1 the step, and the others are 1.
@@ -199,7 +200,7 @@ float get_node_value(InputNodeId node, uint32_t column) {
 }
 
 // Returns the relative errors of the halo rows at the last step: of the delivered rows, and as measured.
-std::array<double, 3> measure_errors(bool corrects_drift, const RowFunction& compute_value) {
+std::array<double, 3> measure_halo_errors(bool corrects_drift, const RowFunction& compute_value) {
   constexpr Step kLastStep = 40;
   const MemoryGraph graph = make_memory_graph(2000);
   std::array<double, 3> errors = {};
@@ -213,7 +214,7 @@ std::array<double, 3> measure_errors(bool corrects_drift, const RowFunction& com
     double squared_error = 0;
     double squared_norm = 0;
     for (LocalRowId row = local.owned_count; row < local.owned_count + local.halo_count; ++row) {
-      for (uint32_t column = 0; column < kWidth; ++column) {
+      for (uint32_t column = 0; column < kCachedWidth; ++column) {
         const double expected = compute_value(local.input_node_ids[row], kLastStep, column);
         squared_error += std::pow(driver.get_row(row)[column] - expected, 2);
         squared_norm += expected * expected;
@@ -231,10 +232,11 @@ std::array<double, 3> measure_errors(bool corrects_drift, const RowFunction& com
 TEST(DriftCorrectionTest, FollowsAnOscillatingAffineDrift) {
   const RowFunction compute_value = [](InputNodeId node, Step step, uint32_t column) {
     const float oscillation = 0.3F * std::sin(2.0F * step);
-    return get_node_value(node, column) + oscillation * (get_node_value(node, (column + 1) % kWidth) + 0.5F);
+    return get_node_value(node, column) +
+           oscillation * (get_node_value(node, (column + 1) % kCachedWidth) + 0.5F);
   };
-  const auto [uncorrected, uncorrected_before, uncorrected_after] = measure_errors(false, compute_value);
-  const auto [corrected, corrected_before, corrected_after] = measure_errors(true, compute_value);
+  const auto [uncorrected, uncorrected_before, uncorrected_after] = measure_halo_errors(false, compute_value);
+  const auto [corrected, corrected_before, corrected_after] = measure_halo_errors(true, compute_value);
   EXPECT_GT(uncorrected, 0.2);
   EXPECT_EQ(uncorrected_before, uncorrected_after);
   EXPECT_LT(corrected, 0.15 * uncorrected);
@@ -258,7 +260,7 @@ TEST(DriftCorrectionTest, SwitchesItselfOffWhereOwnRowsMoveTheOtherWay) {
     const float direction = node / MemoryGraph::kShardNodes % 2 == 0 ? 1 : -1;
     return get_node_value(node, column) + direction * 0.02F * step;
   };
-  EXPECT_LT(measure_errors(true, compute_value)[0], 1.01 * measure_errors(false, compute_value)[0]);
+  EXPECT_LT(measure_halo_errors(true, compute_value)[0], 1.01 * measure_halo_errors(false, compute_value)[0]);
 }
 
 // The driver returns each row as its own gradient. Column 0 moves by 2 per step, and the ReLU hides column 1.
@@ -313,15 +315,16 @@ TEST(StaleExchangeTest, RefusesToUseRowsBeyondTheBound) {
 
 TEST(FrameTest, RefusesEveryTruncationTrailingBytesAndAnotherStep) {
   const SlotGroups groups = {.phase_count = 1, .neighbor_count = 1, .offsets = {0, 3}};
-  Channel channel = {"embeddings-0", RowSender(groups, {kWidth, 4}), RowCache(groups, {kWidth, 4})};
+  Channel channel = {"embeddings-0", RowSender(groups, {kCachedWidth, 4}),
+                     RowCache(groups, {kCachedWidth, 4})};
   const std::array channels = {&channel};
   PassPlan plan = {.step = 300, .phases = {0, 1}, .wire_bits = 4};
   channel.sender.start_pass(plan);
-  std::vector<float> values(kWidth, 1);
-  channel.sender.encode_slots({{0, 1}, values.data(), kWidth},
+  std::vector<float> values(kCachedWidth, 1);
+  channel.sender.encode_slots({{0, 1}, values.data(), kCachedWidth},
                               std::array{SlotEntry{0, 0}, SlotEntry{0, 1}, SlotEntry{0, 2}});
   const Bytes frame = write_frame(channels, plan, 0);
-  EXPECT_EQ(frame.size(), 2 + 1 + 3 * (1 + kWidth / 2));
+  EXPECT_EQ(frame.size(), 2 + 1 + 3 * (1 + kCachedWidth / 2));
   apply_frame(channels, plan, 0, frame);
   EXPECT_EQ(channel.cache.get_version(0, 0), 300);
 

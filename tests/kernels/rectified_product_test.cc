@@ -15,7 +15,7 @@ constexpr ElementType kFloat32 = ElementType::kFloat32;
 // Calls body(rows, other_width), where `rows` have no, some or only zeros beyond those of
 // make_integer_matrix.
 template <typename Body>
-void run_on_each_shape(const Body& body) {
+void run_on_each_rectified_shape(const Body& body) {
   run_on_each_instruction_set([&] {
     for (const auto& [row_count, width, other_width] :
          {std::array{1U, 1U, 1U}, {128U, 32U, 32U}, {33U, 48U, 64U}, {97U, 70U, 128U}, {64U, 16U, 176U}}) {
@@ -44,7 +44,7 @@ struct PackedRows {
 };
 
 TEST(RectifiedProductTest, TransposedProductsEqualTheDenseOnes) {
-  run_on_each_shape([](const MatrixView& rows, uint32_t other_width) {
+  run_on_each_rectified_shape([](const MatrixView& rows, uint32_t other_width) {
     const auto make_sums = [&] { return make_integer_matrix(kFloat32, rows.column_count, other_width, 5); };
     const Matrix first_rows = make_integer_matrix(kFloat32, rows.row_count, other_width, 3);
     const Matrix second_rows = make_integer_matrix(kFloat32, rows.row_count, other_width, 4);
@@ -66,7 +66,7 @@ TEST(RectifiedProductTest, TransposedProductsEqualTheDenseOnes) {
 }
 
 TEST(RectifiedProductTest, RowProductsEqualTheDenseOnes) {
-  run_on_each_shape([](const MatrixView& rows, uint32_t other_width) {
+  run_on_each_rectified_shape([](const MatrixView& rows, uint32_t other_width) {
     const Matrix dense_rows = make_integer_matrix(kFloat32, rows.row_count, rows.column_count, 3);
     const Matrix values = make_integer_matrix(kFloat32, rows.column_count, other_width, 4);
     PackedWeights weights(kFloat32, rows.column_count, other_width);

@@ -10,14 +10,14 @@ namespace {
 
 using testing::ElementsAre;
 
-constexpr uint32_t kRowCount = 301;
+constexpr uint32_t kSparseRowCount = 301;
 constexpr uint32_t kColumnCount = 5000;
 
 // Has empty rows and hubs. The first rows read few columns and the others read any, which selects both ways
 // of prefetching.
 CsrMatrix make_skewed_matrix(bool has_weights) {
   CsrMatrix matrix;
-  for (uint32_t row = 0; row < kRowCount; ++row) {
+  for (uint32_t row = 0; row < kSparseRowCount; ++row) {
     const uint32_t degree = row % 97 == 50 ? 1003 : convert_to_index(hash_keys(1, row), 12);
     for (uint32_t entry = 0; entry < degree; ++entry) {
       matrix.columns.push_back(
@@ -33,13 +33,13 @@ CsrMatrix make_skewed_matrix(bool has_weights) {
 
 void expect_exact_product(const CsrMatrix& matrix, uint32_t width) {
   constexpr uint32_t kTileRowCount = 64;
-  constexpr RowRange kRows = {3, kRowCount};
+  constexpr RowRange kRows = {3, kSparseRowCount};
   ThreadPool pool(2);
   const SparseMatrix sliced(matrix, kRows, kColumnCount, kTileRowCount, pool);
   const Matrix source = make_integer_matrix(ElementType::kFloat32, kColumnCount, width, 4);
-  const Matrix output = make_integer_matrix(ElementType::kFloat32, kRowCount, width, 5);
-  std::vector<float> scales(kRowCount);
-  for (uint32_t row = 0; row < kRowCount; ++row) {
+  const Matrix output = make_integer_matrix(ElementType::kFloat32, kSparseRowCount, width, 5);
+  std::vector<float> scales(kSparseRowCount);
+  for (uint32_t row = 0; row < kSparseRowCount; ++row) {
     scales[row] = draw_small_integer(6, row, 0);
   }
 

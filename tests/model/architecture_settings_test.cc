@@ -20,7 +20,7 @@ using nlohmann::json;
 constexpr TestGraphOptions kGraphOptions = {.has_edge_weights = true, .edge_feature_count = 2};
 
 // Nothing if the settings are refused.
-std::optional<ModelSpec> make_spec(const json& settings) {
+std::optional<ModelSpec> try_make_spec(const json& settings) {
   try {
     ModelSpec spec{.config = parse_job_config(settings),
                    .feature_count = kGraphOptions.feature_count,
@@ -57,7 +57,7 @@ TEST(ArchitectureSettingsTest, AreExactlyTheJobSettingsThatChangeTheScores) {
   std::set<std::string_view> effective_names = {"standardize", "program", "decoder",
                                                 "window",      "horizon", "time_features"};
   for (const Architecture* architecture : list_architectures()) {
-    const ModelSpec spec = make_spec(make_settings(*architecture)).value_or(ModelSpec());
+    const ModelSpec spec = try_make_spec(make_settings(*architecture)).value_or(ModelSpec());
     const std::vector<float> weights = make_initial_weights(spec);
     const std::vector<float> scores = compute_scores(spec, weights);
     for (const JobConfigField& field : get_job_config_fields()) {
@@ -66,7 +66,7 @@ TEST(ArchitectureSettingsTest, AreExactlyTheJobSettingsThatChangeTheScores) {
       for (const json& value : values) {
         json settings = make_settings(*architecture);
         settings[field.name] = value;
-        const std::optional<ModelSpec> other = make_spec(settings);
+        const std::optional<ModelSpec> other = try_make_spec(settings);
         if (other &&
             (get_weight_count(*other) != weights.size() || compute_scores(*other, weights) != scores)) {
           effective_names.insert(field.name);
@@ -81,7 +81,7 @@ TEST(ArchitectureSettingsTest, AreExactlyTheJobSettingsThatChangeTheScores) {
 }
 
 TEST(ArchitectureSettingsTest, PairModelsWithDifferentDecodersConflict) {
-  ModelSpec spec = make_spec({{"hidden", 8}}).value_or(ModelSpec());
+  ModelSpec spec = try_make_spec({{"hidden", 8}}).value_or(ModelSpec());
   spec.pairs.emplace();
   ModelSpec other = spec;
   EXPECT_THAT(list_architecture_conflicts(spec, other), testing::IsEmpty());
@@ -90,7 +90,7 @@ TEST(ArchitectureSettingsTest, PairModelsWithDifferentDecodersConflict) {
 }
 
 TEST(ArchitectureSettingsTest, ForecastingModelsWithDifferentWindowSettingsConflict) {
-  ModelSpec spec = make_spec({{"hidden", 8}}).value_or(ModelSpec());
+  ModelSpec spec = try_make_spec({{"hidden", 8}}).value_or(ModelSpec());
   spec.series.emplace();
   EXPECT_THAT(list_architecture_conflicts(spec, spec), testing::IsEmpty());
   std::vector<ModelSpec> others(3, spec);
@@ -113,7 +113,7 @@ TEST(ArchitectureSettingsTest, TensorsImplyOnlyTheRecordedValues) {
                                "edge_features"}) {
         settings[name] = (option_bits >> bit_index++ & 1) != 0;
       }
-      if (const std::optional<ModelSpec> spec = make_spec(settings)) {
+      if (const std::optional<ModelSpec> spec = try_make_spec(settings)) {
         const WeightsHeader header =
             decode_weights_header(encode_safetensors(*spec, make_initial_weights(*spec)));
         json inferred = infer_architecture(header.shapes);

@@ -9,8 +9,8 @@
 namespace halograph {
 namespace {
 
-ModelSpec make_spec(const std::string& settings, uint64_t node_count = kMinApproximateNodeCount,
-                    uint64_t train_count = kMinApproximateRowsPerUpdate) {
+ModelSpec make_sized_spec(const std::string& settings, uint64_t node_count = kMinApproximateNodeCount,
+                          uint64_t train_count = kMinApproximateRowsPerUpdate) {
   ModelSpec spec = {.config = parse_job_config(nlohmann::json::parse(settings)),
                     .feature_count = 8,
                     .output_count = 4,
@@ -31,9 +31,9 @@ std::string describe_modes(ModelSpec spec) {
 }
 
 TEST(AutomaticModesTest, AJobIsApproximateFromBothLimitsOn) {
-  EXPECT_EQ(describe_modes(make_spec("{}")), "corrected mixed");
-  EXPECT_EQ(describe_modes(make_spec("{}", kMinApproximateNodeCount - 1)), "exact fp32");
-  EXPECT_EQ(describe_modes(make_spec("{}", kMinApproximateNodeCount, kMinApproximateRowsPerUpdate - 1)),
+  EXPECT_EQ(describe_modes(make_sized_spec("{}")), "corrected mixed");
+  EXPECT_EQ(describe_modes(make_sized_spec("{}", kMinApproximateNodeCount - 1)), "exact fp32");
+  EXPECT_EQ(describe_modes(make_sized_spec("{}", kMinApproximateNodeCount, kMinApproximateRowsPerUpdate - 1)),
             "exact fp32");
 }
 
@@ -67,8 +67,8 @@ TEST(AutomaticModesTest, SettingsOverrideTheSize) {
            {R"({"model": "gin", "early_stopping_evaluations": 3})", "exact fp32", "corrected mixed"},
            {R"({"model": "gat"})", "exact fp32", "corrected fp32"},
            {R"({"pre_norm": true})", "exact fp32", "corrected fp32"}}) {
-    EXPECT_EQ(describe_modes(make_spec(settings, 1000, 100)), small_modes) << settings;
-    EXPECT_EQ(describe_modes(make_spec(settings)), large_modes) << settings;
+    EXPECT_EQ(describe_modes(make_sized_spec(settings, 1000, 100)), small_modes) << settings;
+    EXPECT_EQ(describe_modes(make_sized_spec(settings)), large_modes) << settings;
   }
 }
 
@@ -79,7 +79,7 @@ TEST(AutomaticModesTest, TheExactStepsOfAnEarlierReleasesJobStayInFp32) {
 }
 
 TEST(AutomaticModesTest, AForecastCountsTheSensorsOfEachWindowOfItsBatch) {
-  ModelSpec spec = make_spec("{}");
+  ModelSpec spec = make_sized_spec("{}");
   spec.config.batch_size = 4;
   spec.series = SeriesInfo{.sensor_count = kMinApproximateRowsPerUpdate / 4};
   EXPECT_EQ(resolve_automatic_modes(spec).exchange, "corrected");

@@ -18,7 +18,7 @@
 namespace halograph {
 namespace {
 
-constexpr uint32_t kNodeCount = 3000;
+constexpr uint32_t kDataNodeCount = 3000;
 constexpr uint32_t kWidth = 32;
 constexpr uint32_t kClassCount = 8;
 constexpr std::array<Step, 5> kMeasuredSteps = {10, 25, 50, 75, 100};
@@ -50,7 +50,7 @@ struct DataKind {
 
 // Labels depend on the features of a node and its in-neighbors.
 TestGraph make_graph(const DataKind& kind) {
-  TestGraph graph = make_test_graph({.node_count = kNodeCount,
+  TestGraph graph = make_test_graph({.node_count = kDataNodeCount,
                                      .feature_count = kWidth,
                                      .class_count = kClassCount,
                                      .mean_degree = 12,
@@ -67,7 +67,7 @@ TestGraph make_graph(const DataKind& kind) {
           graph.features[size_t{edge.source} * kWidth + column] / 4;
     }
   }
-  for (size_t node = 0; node < kNodeCount; ++node) {
+  for (size_t node = 0; node < kDataNodeCount; ++node) {
     const std::span signal = std::span(signals).subspan(node * kWidth, kClassCount);
     graph.targets.classes[node] = static_cast<int32_t>(std::ranges::max_element(signal) - signal.begin());
     if (kind.log_target_deviation > 0) {
@@ -180,7 +180,7 @@ const DataKind kDataKinds[] = {
     {"CountBesideSmallColumns",
      [](Feature x) { return x.column == 20 ? std::round(100 * std::exp(x.value)) : x.value / 20; }},
     {"ThreeHugeValues",
-     [](Feature x) { return x.column == 20 && x.node % (kNodeCount / 3 + 1) == 5 ? 999'999 : x.value; }},
+     [](Feature x) { return x.column == 20 && x.node % (kDataNodeCount / 3 + 1) == 5 ? 999'999 : x.value; }},
     {"RareLargeValues",
      [](Feature x) {
        return x.column == x.node % kWidth && x.is_on_rare_node(0.01F) ? 1000 * x.value : x.value;

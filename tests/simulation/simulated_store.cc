@@ -1,3 +1,4 @@
+// Compiled alone, because the leader's Worker is ambiguous beside that of worker/worker.h.
 #include "tests/simulation/simulated_store.h"
 
 #include "common/error.h"

@@ -22,7 +22,7 @@ struct JobKind {
   bool sends_gradients = true;
 };
 
-MemoryGraph make_graph(GraphKind kind) {
+MemoryGraph make_graph_of_kind(GraphKind kind) {
   if (kind == GraphKind::kHubs) {
     return make_hub_graph(/*max_degree=*/4);
   }
@@ -56,7 +56,7 @@ class CorrectedJobTest : public testing::TestWithParam<JobKind> {
     return run_job(graph_, config, kPartitionCount, before_step);
   }
 
-  const MemoryGraph graph_ = make_graph(GetParam().graph_kind);
+  const MemoryGraph graph_ = make_graph_of_kind(GetParam().graph_kind);
   const JobConfig config_ = make_corrected(GetParam().config);
 };
 

@@ -16,13 +16,13 @@ namespace {
 using testing::ElementsAre;
 using testing::Pair;
 
-struct RandomJob {
+struct RandomFreshJob {
   MemoryGraph graph;
   JobConfig config;
   uint32_t partition_count = 0;
 };
 
-RandomJob draw_job(uint64_t seed) {
+RandomFreshJob draw_job(uint64_t seed) {
   std::mt19937_64 random(seed);
   const auto draw_element = [&]<typename Value>(std::initializer_list<Value> values) {
     return values.begin()[random() % values.size()];

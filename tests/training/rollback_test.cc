@@ -8,7 +8,7 @@
 namespace halograph {
 namespace {
 
-constexpr uint32_t kPartitionCount = 3;
+constexpr uint32_t kRollbackPartitionCount = 3;
 constexpr Step kFirstStaleStep = 8;
 constexpr Step kSavedStep = 21;
 
@@ -16,7 +16,7 @@ class RollbackTest : public testing::Test {
  protected:
   proto::ModelState train_until_step(const JobConfig& config, Step step) const {
     proto::ModelState state;
-    run_job(graph_, config, kPartitionCount, [&](Trainer& trainer, Transport& transport) {
+    run_job(graph_, config, kRollbackPartitionCount, [&](Trainer& trainer, Transport& transport) {
       if (trainer.get_model_state().step() == step && transport.get_partition() == 0) {
         state.ParseFromString(trainer.serialize_model_state());
       }
@@ -34,7 +34,7 @@ class RollbackTest : public testing::Test {
   }
 
   proto::ModelState continue_job(const JobConfig& config, const proto::ModelState& state) const {
-    return finish_job(graph_, config, kPartitionCount, state);
+    return finish_job(graph_, config, kRollbackPartitionCount, state);
   }
 
   const MemoryGraph graph_ = make_memory_graph(600);
@@ -43,7 +43,7 @@ class RollbackTest : public testing::Test {
 
 TEST_F(RollbackTest, TheNextStepHasTheWeightsOfSynchronousTraining) {
   const proto::ModelState state = continue_job(config_, make_speculative_state(config_));
-  const proto::ModelState expected = run_job(graph_, config_, kPartitionCount).state;
+  const proto::ModelState expected = run_job(graph_, config_, kRollbackPartitionCount).state;
 
   for (int index = 0; index < config_.steps; ++index) {
     EXPECT_EQ(state.history(index).weights_digest() == expected.history(index).weights_digest(),
@@ -57,7 +57,7 @@ TEST_F(RollbackTest, TheNextStepHasTheWeightsOfSynchronousTraining) {
 
 TEST_F(RollbackTest, TheRepeatedStepsAreExactWithEveryExchange) {
   const proto::ModelState saved_state = make_speculative_state(config_);
-  const double expected_loss = run_job(graph_, config_, kPartitionCount).get_losses()[kSavedStep];
+  const double expected_loss = run_job(graph_, config_, kRollbackPartitionCount).get_losses()[kSavedStep];
   config_.exchange = "background";
   const proto::ModelState state = continue_job(config_, saved_state);
   EXPECT_EQ(state.history(kSavedStep).loss(), expected_loss);

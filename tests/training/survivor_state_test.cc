@@ -9,7 +9,7 @@
 namespace halograph {
 namespace {
 
-constexpr uint32_t kPartitionCount = 3;
+constexpr uint32_t kSurvivorPartitionCount = 3;
 
 // Throws kAborted instead of sending more than `message_count` messages.
 class CrashingTransport final : public ForwardingTransport {
@@ -40,7 +40,7 @@ class SurvivorStateTest : public testing::Test {
   bool run_until_crash(int message_count) {
     states_ = {};
     try {
-      run_partitions_in_memory(kPartitionCount, [&](Transport& transport) {
+      run_partitions_in_memory(kSurvivorPartitionCount, [&](Transport& transport) {
         const PartitionId partition = transport.get_partition();
         ThreadPool pool(1);
         CrashingTransport crashing_transport(transport, partition == 0 ? message_count : INT32_MAX);
@@ -115,7 +115,7 @@ class SurvivorStateTest : public testing::Test {
   }
 
   void expect_same_replay_after_each_crash() {
-    const PartitionMap map = graph_.make_partition_map(kPartitionCount - 1);
+    const PartitionMap map = graph_.make_partition_map(kSurvivorPartitionCount - 1);
     int message_count = 0;
     for (; run_until_crash(message_count) && !HasFailure(); ++message_count) {
       const Bytes final_state = finish_from_survivors(map);
@@ -146,9 +146,9 @@ class SurvivorStateTest : public testing::Test {
   }
 
   const MemoryGraph graph_ = make_memory_graph(120);
-  const PartitionMap map_ = graph_.make_partition_map(kPartitionCount);
+  const PartitionMap map_ = graph_.make_partition_map(kSurvivorPartitionCount);
   JobConfig config_ = {.hidden = 8, .dropout = 0.1, .steps = 4, .staleness = 0, .evaluation_interval = 25};
-  std::array<std::optional<SurvivorState>, kPartitionCount> states_;
+  std::array<std::optional<SurvivorState>, kSurvivorPartitionCount> states_;
 };
 
 TEST_F(SurvivorStateTest, ACrashAtAnyMessageChangesNoWeightOrMetric) {
@@ -180,9 +180,9 @@ TEST_F(SurvivorStateTest, AJobThatShrinksAtItsEndEqualsItsReplay) {
 }
 
 TEST_F(SurvivorStateTest, DifferentOffersOfTheHighestStepAreNotUsed) {
-  const auto expect_agreement = [](const std::array<SurvivorState, kPartitionCount>& offers,
+  const auto expect_agreement = [](const std::array<SurvivorState, kSurvivorPartitionCount>& offers,
                                    const std::optional<Bytes>& expected_state) {
-    run_partitions_in_memory(kPartitionCount, [&](Transport& transport) {
+    run_partitions_in_memory(kSurvivorPartitionCount, [&](Transport& transport) {
       EXPECT_EQ(agree_on_survivor_state(transport, &offers.at(transport.get_partition())), expected_state);
     });
   };
