@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "collective/all_reduce.h"
+#include "collective/fast_relay_route.h"
 #include "collective/gateway_route.h"
 
 namespace halograph {
@@ -47,14 +49,24 @@ void AllToAll::start_sparse_round(uint8_t tag, std::vector<Bytes> payloads, Traf
   send_payloads(add_round(tag, traffic, pairing), tag, std::move(payloads), traffic, /*is_sparse=*/true);
 }
 
-const AllToAll::Round& AllToAll::add_round(uint8_t tag, TrafficClass traffic, Pairing pairing) {
+void AllToAll::start_reducing_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic,
+                                    RoundReduction reduction) {
+  Round& round = add_round(tag, traffic, {});
+  if (round.relay) {
+    round.relay->add_reduction(reduction.reduction, std::exchange(reduction.partials, {}));
+  }
+  round.reduction = std::move(reduction);
+  send_payloads(round, tag, std::move(payloads), traffic, /*is_sparse=*/true);
+}
+
+AllToAll::Round& AllToAll::add_round(uint8_t tag, TrafficClass traffic, Pairing pairing) {
   std::deque<Round>& rounds = unfinished_rounds_[tag];
   for (const Round& earlier : rounds) {
     if (earlier.relay && earlier.pairing != pairing) {
       earlier.relay->wait_for_deliveries();
     }
   }
-  Round& round = rounds.emplace_back(Round{pairing});
+  Round& round = rounds.emplace_back(Round{pairing, traffic});
   if (std::shared_ptr<const Route> route = get_route(pairing)) {
     round.relay =
         std::make_unique<RelayRound>(transport_, std::move(route), get_transport_tag(tag) + 1, traffic);
@@ -102,7 +114,7 @@ std::vector<Bytes> AllToAll::finish_sparse_round(uint8_t tag,
                                                  const std::function<bool(size_t)>& has_payload) {
   std::deque<Round>& rounds = unfinished_rounds_[tag];
   check_invariant(!rounds.empty(), "finish_round follows start_round");
-  const Round round = std::move(rounds.front());
+  Round round = std::move(rounds.front());
   rounds.pop_front();
 
   std::vector<Bytes> payloads(neighbors_.size());
@@ -125,6 +137,12 @@ std::vector<Bytes> AllToAll::finish_sparse_round(uint8_t tag,
       payloads[index] = std::move(payload);
     }
   }
+  if (round.reduction && round.relay) {
+    round.relay->finish_reduction(round.reduction->results);
+  } else if (round.reduction) {
+    all_reduce(transport_, round.reduction->reduction, round.reduction->partials, round.reduction->results,
+               round.traffic);
+  }
   receive_directly(tag, direct_indices, payloads);
   return payloads;
 }
@@ -136,6 +154,9 @@ std::shared_ptr<const Route> AllToAll::get_route(Pairing pairing) {
     const uint32_t partition_count = transport_.get_partition_count();
     if (!plan_.gateways.empty()) {
       entry->second = std::make_shared<GatewayRoute>(partition, plan_.gateways, plan_.hop_count);
+    } else if (!plan_.slow_partitions.empty()) {
+      entry->second = std::make_shared<FastRelayRoute>(partition, partition_count, plan_.slow_partitions,
+                                                       plan_.hop_count);
     } else if (const size_t hop_count = get_paired_hop_count(partition_count, plan_, pairing.modulus);
                hop_count > 1) {
       entry->second = std::make_shared<RelayRoute>(partition, partition_count, pairing, hop_count);

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -22,6 +23,14 @@ uint8_t get_transport_tag(uint8_t tag);
 // A collective call. Returns the means of every partition's `payload_count` and `byte_count`.
 RoundSize agree_on_round_size(Transport& transport, size_t payload_count, uint64_t byte_count,
                               bool is_single_use);
+
+// A reduction over all partitions that a round performs besides, in its relayed messages if it has any. Its
+// result must not depend on the order of the merges.
+struct RoundReduction {
+  ReductionOperator reduction;  // It may be called on the network's thread.
+  Bytes partials;               // not empty
+  std::span<char> results;      // written by the finish of the round
+};
 
 // Payloads go directly to their receivers when they are large or the partitions are few. Otherwise they are
 // combined and relayed, which bounds connections and messages per partition. route_plan.h decides.
@@ -60,15 +69,20 @@ class AllToAll {
   // message. The start waits for an unfinished round that has the same tag and another pairing.
   void start_sparse_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic,
                           Pairing pairing = {});
+  // The same with all pairs, and with a reduction.
+  void start_reducing_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic,
+                            RoundReduction reduction);
   std::vector<Bytes> finish_sparse_round(uint8_t tag, const std::function<bool(size_t)>& has_payload);
 
  private:
   struct Round {
     Pairing pairing;
+    TrafficClass traffic;
     std::unique_ptr<RelayRound> relay;  // null if every payload is sent directly
+    std::optional<RoundReduction> reduction;
   };
 
-  const Round& add_round(uint8_t tag, TrafficClass traffic, Pairing pairing);
+  Round& add_round(uint8_t tag, TrafficClass traffic, Pairing pairing);
   void send_payloads(const Round& round, uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic,
                      bool is_sparse);
   // Fills the elements `indices` of `payloads`.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "collective/relay_route.h"
+#include "common/error.h"
 #include "net/transport.h"
 
 namespace halograph {
@@ -47,6 +48,14 @@ class BlockCollective {
                                   Pairing pairing = {}) = 0;
   virtual std::vector<Bytes> finish_sparse_round(uint8_t tag,
                                                  const std::function<bool(size_t)>& has_payload) = 0;
+
+  // A sparse round whose finish also replaces `values` with their element-wise ReproducibleSum over all
+  // blocks. On a relayed route that costs no message. A set-up has no such round.
+  virtual void start_summing_round(uint8_t /*tag*/, std::vector<Bytes>&& /*payloads*/,
+                                   std::span<float> /*values*/, TrafficClass /*traffic*/) {
+    throw_error(ErrorCode::kInternal, "start_summing_round was called in the set-up of block {}",
+                get_block());
+  }
 
   // One round between all blocks, for set-up. `payloads` and the result are indexed by block.
   virtual std::vector<Bytes> exchange_with_all(std::vector<Bytes> payloads, TrafficClass traffic) = 0;

@@ -10,7 +10,7 @@
 namespace halograph {
 namespace {
 
-enum class Call : uint8_t { kConnect, kStartRound, kFinishRound, kExchangeWithAll, kSum };
+enum class Call : uint8_t { kConnect, kStartRound, kStartSummingRound, kFinishRound, kExchangeWithAll, kSum };
 
 std::vector<uint32_t> list_indices(size_t count) {
   std::vector<uint32_t> indices(count);
@@ -54,6 +54,13 @@ class BlockRouter::Member final : public BlockCollective {
     synchronize_call(Call::kStartRound, tag, [&] { router_.start_round(tag, traffic, pairing); });
   }
 
+  void start_summing_round(uint8_t tag, std::vector<Bytes>&& payloads, std::span<float> values,
+                           TrafficClass traffic) override {
+    set_payloads(std::move(payloads), get_neighbors().size());
+    round_values_ = values;
+    synchronize_call(Call::kStartSummingRound, tag, [&] { router_.start_summing_round(tag, traffic); });
+  }
+
   std::vector<Bytes> finish_round(uint8_t tag) override {
     synchronize_call(Call::kFinishRound, tag, [&] { router_.finish_round(tag, /*is_sparse=*/false); });
     return take_payloads();
@@ -80,6 +87,7 @@ class BlockRouter::Member final : public BlockCollective {
   uint64_t get_byte_count() const { return byte_count_; }
   bool has_payload(size_t neighbor_index) const { return (*has_payload_)(neighbor_index); }
   std::span<double> get_values() const { return values_; }
+  std::span<float> get_round_values() const { return round_values_; }
 
  private:
   void synchronize_call(Call call, uint8_t tag, const std::function<void()>& operation) {
@@ -98,6 +106,7 @@ class BlockRouter::Member final : public BlockCollective {
   uint64_t byte_count_ = 0;
   const std::function<bool(size_t)>* has_payload_ = nullptr;
   std::span<double> values_;
+  std::span<float> round_values_;
 };
 
 BlockRouter::BlockRouter(Transport& transport, std::vector<PartitionId> block_partitions,
@@ -155,7 +164,7 @@ void BlockRouter::set_slow_partitions(std::span<const PartitionId> partitions) {
     return;
   }
   check_invariant(
-      std::ranges::all_of(local_payloads_, [](const auto& rounds) { return rounds.second.empty(); }),
+      std::ranges::all_of(unfinished_rounds_, [](const auto& rounds) { return rounds.second.empty(); }),
       "no round is unfinished");
   slow_partitions_.assign(partitions.begin(), partitions.end());
   if (connected_plan_) {
@@ -169,9 +178,26 @@ void BlockRouter::apply_route_plan() {
       avoid_slow_relays(*connected_plan_, transport_.get_partition_count(), slow_partitions_));
 }
 
-void BlockRouter::start_round(uint8_t tag, TrafficClass traffic, std::optional<Pairing> sparse_pairing) {
+std::vector<Bytes> BlockRouter::add_round(uint8_t tag) {
   std::vector<Bytes> messages = links_->join_payloads(payloads_);
-  local_payloads_[tag].push_back(std::exchange(payloads_, BlockPayloads(blocks_.size())));
+  unfinished_rounds_[tag].push_back({std::exchange(payloads_, BlockPayloads(blocks_.size()))});
+  return messages;
+}
+
+void BlockRouter::start_summing_round(uint8_t tag, TrafficClass traffic) {
+  std::vector<Bytes> messages = add_round(tag);
+  std::vector<std::span<float>>& values = unfinished_rounds_[tag].back().summed_values;
+  ReproducibleSum<float> sum(block_partitions_.size());
+  sum.reset_sums(members_.front()->get_round_values().size());
+  for (const auto& member : members_) {
+    sum.add_terms(values.emplace_back(member->get_round_values()));
+  }
+  all_to_all_->start_reducing_round(tag, std::move(messages), traffic,
+                                    sum.make_round_reduction(values.front()));
+}
+
+void BlockRouter::start_round(uint8_t tag, TrafficClass traffic, std::optional<Pairing> sparse_pairing) {
+  std::vector<Bytes> messages = add_round(tag);
   if (!sparse_pairing) {
     all_to_all_->start_round(tag, std::move(messages), traffic);
     return;
@@ -189,8 +215,12 @@ void BlockRouter::finish_round(uint8_t tag, bool is_sparse) {
       return members_[index]->has_payload(neighbor_index);
     });
   });
-  payloads_ = std::move(local_payloads_[tag].front());
-  local_payloads_[tag].pop_front();
+  UnfinishedRound round = std::move(unfinished_rounds_[tag].front());
+  unfinished_rounds_[tag].pop_front();
+  for (size_t index = 1; index < round.summed_values.size(); ++index) {
+    std::ranges::copy(round.summed_values.front(), round.summed_values[index].begin());
+  }
+  payloads_ = std::move(round.local_payloads);
   links_->split_messages(std::move(messages), payloads_);
 }
 

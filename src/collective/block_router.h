@@ -44,11 +44,19 @@ class BlockRouter {
  private:
   class Member;
 
+  struct UnfinishedRound {
+    BlockPayloads local_payloads;
+    std::vector<std::span<float>> summed_values;  // by member, or empty
+  };
+
   void apply_route_plan();
+  // Returns the messages to the peers.
+  std::vector<Bytes> add_round(uint8_t tag);
 
   // The operations of BlockCollective, for all members at once.
   void connect_neighbors(const RoundLoad& load);
   void start_round(uint8_t tag, TrafficClass traffic, std::optional<Pairing> sparse_pairing);
+  void start_summing_round(uint8_t tag, TrafficClass traffic);
   void finish_round(uint8_t tag, bool is_sparse);
   void exchange_with_all(TrafficClass traffic);
   void sum_over_blocks(TrafficClass traffic);
@@ -68,7 +76,7 @@ class BlockRouter {
   std::vector<PartitionId> slow_partitions_;
   std::optional<AllToAll> all_to_all_;
   BlockPayloads payloads_;  // the arguments of the current call, and then its results
-  std::map<uint8_t, std::deque<BlockPayloads>> local_payloads_;  // of the unfinished rounds, by tag
+  std::map<uint8_t, std::deque<UnfinishedRound>> unfinished_rounds_;  // by tag
 };
 
 }  // namespace halograph

@@ -17,6 +17,7 @@ GatewayRoute::GatewayRoute(PartitionId partition, std::vector<PartitionId> gatew
       partition_(partition) {
   if (const PartitionId gateway = gateways_[partition]; gateway != partition) {
     hops_ = {{.receivers = {gateway}}, {.senders = {gateway}}};
+    hops_.back().sum_terms[0] = {{gateway}};
     return;
   }
   std::vector<PartitionId> members;
@@ -26,15 +27,25 @@ GatewayRoute::GatewayRoute(PartitionId partition, std::vector<PartitionId> gatew
     }
   }
   hops_.push_back({.senders = members});
+  hops_.back().sum_terms[0] = {{partition}};
+  for (const PartitionId member : members) {
+    hops_.back().sum_terms[0].push_back({member});
+  }
   inner_route_.emplace(find_gateway_index(partition), distinct_gateways_.size(), Pairing{}, hop_count);
   for (Hop hop : inner_route_->get_hops()) {
     for (std::vector<PartitionId>* peers : {&hop.receivers, &hop.senders}) {
       std::ranges::transform(*peers, peers->begin(),
                              [&](PartitionId index) { return distinct_gateways_[index]; });
     }
+    for (std::vector<PartialSum>& terms : hop.sum_terms) {
+      for (PartialSum& term : terms) {
+        term.holder = distinct_gateways_[term.holder];
+      }
+    }
     hops_.push_back(std::move(hop));
   }
   hops_.push_back({.receivers = members});
+  hops_.back().sum_terms[0] = {{partition}};
 }
 
 bool GatewayRoute::has_path(uint64_t source, uint64_t destination) const {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "collective/all_reduce.h"
 #include "collective/route.h"
 #include "net/transport.h"
 
@@ -30,12 +31,20 @@ class RelayRound {
   // Precedes start_relay. The route must have a path to `destination`.
   void add_payload(PartitionId destination, ByteView payload);
 
+  // Precedes start_relay, on all partitions or none. The round then also reduces `partials`, which have the
+  // same nonzero size everywhere. The route must have all pairs, and the result of `reduction` must not
+  // depend on the order of its merges.
+  void add_reduction(ReductionOperator reduction, Bytes partials);
+
   // Sends the first hop.
   void start_relay();
 
   // Waits until every hop has been forwarded and received. Returns the payloads for this partition, in the
   // order of their arrival.
   std::vector<Delivery>& wait_for_deliveries();
+
+  // Follows wait_for_deliveries in a round with add_reduction.
+  void finish_reduction(std::span<char> results);
 
  private:
   class Forwarder;

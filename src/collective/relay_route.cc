@@ -1,6 +1,7 @@
 #include "collective/relay_route.h"
 
 #include <set>
+#include <utility>
 
 #include "collective/radix.h"
 #include "common/arithmetic.h"
@@ -26,6 +27,9 @@ RelayRoute::RelayRoute(PartitionId partition, uint32_t partition_count, Pairing 
     zero_offset_ += position.get_zero_digit() * position.stride;
     stride *= radix;
     hops_.push_back(make_hop(hop_index));
+  }
+  for (size_t hop_index = 0; hop_index < hop_count && pairing.modulus == 1; ++hop_index) {
+    list_sum_terms(hop_index);
   }
 }
 
@@ -74,6 +78,27 @@ RelayRoute::Hop RelayRoute::make_hop(size_t hop_index) const {
   return {{receivers.begin(), receivers.end()},
           {senders.begin(), senders.end()},
           static_cast<uint8_t>(hop_index)};
+}
+
+// The digits can number more distances than there are partitions, and those beyond must not count. So before
+// a hop, the first partial sum has the sources of all values of the lower digits, and the second only those
+// of the values below partition_count_ % stride.
+void RelayRoute::list_sum_terms(size_t hop_index) {
+  const DigitPosition& position = positions_[hop_index];
+  const bool is_last = hop_index + 1 == positions_.size();
+  const int64_t last_digit =
+      is_last ? partition_count_ / position.stride : partition_count_ / position.stride % position.radix;
+  auto& [complete_terms, truncated_terms] = hops_[hop_index].sum_terms;
+  for (int64_t digit = 0; digit < position.radix; ++digit) {
+    const PartitionId holder = apply_digit(hop_index, 2 * position.get_zero_digit() - digit, partition_, 0);
+    complete_terms.push_back({holder, 0});
+    if (digit <= last_digit) {
+      truncated_terms.push_back({holder, static_cast<uint8_t>(digit == last_digit)});
+    }
+  }
+  if (is_last) {
+    complete_terms = std::exchange(truncated_terms, {});
+  }
 }
 
 }  // namespace halograph

@@ -49,6 +49,7 @@ class RelayRoute final : public Route {
   // The member of `class_index` to which `digit` takes a payload from `holder`.
   PartitionId apply_digit(size_t hop_index, int64_t digit, PartitionId holder, uint32_t class_index) const;
   Hop make_hop(size_t hop_index) const;
+  void list_sum_terms(size_t hop_index);
 
   PartitionId partition_;
   uint32_t partition_count_;

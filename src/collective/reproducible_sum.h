@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "collective/all_reduce.h"
+#include "collective/all_to_all.h"
 #include "kernels/binned_sum.h"
 
 namespace halograph {
@@ -27,20 +28,27 @@ class ReproducibleSum {
   // ReductionShape, and changes no bit.
   void reduce_sums(Transport& transport, std::span<Value> totals, TrafficClass traffic,
                    std::span<const PartitionId> slow_partitions = {}) {
-    const ReductionOperator reduction = {
-        sizeof(Sum), sizeof(Value),
-        [&](ByteView terms, std::span<char> partials) {
-          arithmetic_.merge_sums(view_as<const Sum>(terms), view_as<Sum>(partials));
-        },
-        [&](ByteView partials, std::span<char> results) {
-          arithmetic_.round_sums(view_as<const Sum>(partials), view_as<Value>(results));
-        }};
-    all_reduce(transport, reduction, view_as<char>(std::span(sums_)), view_as<char>(totals), traffic,
+    all_reduce(transport, make_operator(), view_as<char>(std::span(sums_)), view_as<char>(totals), traffic,
                {.slow_partitions = slow_partitions});
+  }
+
+  // Lets a round do the same. The result does not refer to this object.
+  RoundReduction make_round_reduction(std::span<Value> totals) const {
+    return {make_operator(), Bytes(view_bytes(sums_)), view_as<char>(totals)};
   }
 
  private:
   using Sum = BinnedSum<Value>;
+
+  ReductionOperator make_operator() const {
+    return {sizeof(Sum), sizeof(Value),
+            [arithmetic = arithmetic_](ByteView terms, std::span<char> partials) {
+              arithmetic.merge_sums(view_as<const Sum>(terms), view_as<Sum>(partials));
+            },
+            [arithmetic = arithmetic_](ByteView partials, std::span<char> results) {
+              arithmetic.round_sums(view_as<const Sum>(partials), view_as<Value>(results));
+            }};
+  }
 
   template <typename Element, typename Range>
   static std::span<Element> view_as(Range range) {

@@ -1,6 +1,7 @@
 // One partition's part of the paths of a relayed round.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -14,12 +15,23 @@ constexpr size_t kMaxHopCount = 3;
 
 class Route {
  public:
+  // The messages of a route can also carry a sum over all partitions. In each hop, a partition sends its
+  // partial sums to every receiver, and then replaces them with sums of its own and its senders'. The first
+  // one starts as the partition's term and ends as the total, and the other starts as zero.
+  static constexpr size_t kPartialSumCount = 2;
+  struct PartialSum {
+    PartitionId holder = 0;
+    uint8_t index = 0;
+  };
+
   // Both lists are ascending, and never have this partition.
   struct Hop {
     std::vector<PartitionId> receivers;
     std::vector<PartitionId> senders;
     // Below kMaxHopCount. Two hops with the same sender and receiver have different ones.
     uint8_t tag_offset = 0;
+    // The terms of each partial sum after this hop. They are valid only if the route has all pairs.
+    std::array<std::vector<PartialSum>, kPartialSumCount> sum_terms;
   };
 
   virtual ~Route() = default;

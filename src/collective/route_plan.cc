@@ -145,24 +145,13 @@ RoutePlan avoid_slow_relays(RoutePlan plan, uint32_t partition_count,
     return std::ranges::binary_search(slow_partitions, partition);
   };
   std::vector<PartitionId>& gateways = plan.gateways;
-  if (!gateways.empty()) {
-    for (PartitionId partition = 0; partition < partition_count; ++partition) {
-      if (const PartitionId gateway = gateways[partition]; is_slow(gateway) && !is_slow(partition)) {
-        std::ranges::replace(gateways, gateway, partition);
-      }
-    }
-    return plan;
+  if (gateways.empty()) {
+    plan.slow_partitions.assign(slow_partitions.begin(), slow_partitions.end());
   }
-  gateways.resize(partition_count);
-  std::iota(gateways.begin(), gateways.end(), 0);
-  // A gateway forwards all that its member sends, so it has only one.
-  std::vector<bool> has_member(partition_count);
-  for (const PartitionId partition : slow_partitions) {
-    PartitionId& gateway = gateways[partition];
-    while (is_slow(gateway) || has_member[gateway]) {
-      gateway = (gateway + 1) % partition_count;
+  for (PartitionId partition = 0; partition < gateways.size(); ++partition) {
+    if (const PartitionId gateway = gateways[partition]; is_slow(gateway) && !is_slow(partition)) {
+      std::ranges::replace(gateways, gateway, partition);
     }
-    has_member[gateway] = true;
   }
   return plan;
 }

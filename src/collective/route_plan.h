@@ -25,6 +25,8 @@ struct RoutePlan {
   uint64_t max_relayed_bytes = 0;
   // As for GatewayRoute, or empty.
   std::vector<PartitionId> gateways;
+  // As for FastRelayRoute, or empty. A plan with gateways has none.
+  std::vector<PartitionId> slow_partitions;
 
   bool is_relayed() const { return hop_count > 1 || !gateways.empty(); }
 };
@@ -36,9 +38,8 @@ RoutePlan plan_route(uint32_t partition_count, const RoundSize& size, const Netw
 // route. A single-use route depends on `size` alone, because a set-up must be able to repeat its messages.
 RoutePlan measure_and_plan_route(Transport& transport, const RoundSize& size, uint8_t tag);
 
-// The same route, in which no partition of the ascending `slow_partitions` relays for another. Each sends
-// through a gateway instead: one of its host if `plan` has gateways, and otherwise one of the next
-// partitions.
+// The same route, in which no partition of the ascending `slow_partitions` relays for another. If `plan`
+// has gateways, a slow one is replaced by another partition of its host.
 RoutePlan avoid_slow_relays(RoutePlan plan, uint32_t partition_count,
                             std::span<const PartitionId> slow_partitions);
 

@@ -102,7 +102,12 @@ void FreshExchange::send_rows() {
   } else {
     trace_frames("send");
   }
-  collective_.start_sparse_round(kFreshRowsTag, std::exchange(frames_, {}), traffic_);
+  if (round_.summed_values.empty()) {
+    collective_.start_sparse_round(kFreshRowsTag, std::exchange(frames_, {}), traffic_);
+  } else {
+    collective_.start_summing_round(kFreshRowsTag, std::exchange(frames_, {}), round_.summed_values,
+                                    traffic_);
+  }
 }
 
 void FreshExchange::wait_for_rows() {

@@ -19,6 +19,9 @@ class BlockStaticExchange final : public StaticExchange {
                       size_t max_round_bytes = kMaxStaticRoundBytes)
       : layout_(layout), collective_(collective), pool_(pool), max_round_bytes_(max_round_bytes) {}
 
+  PartitionId get_partition() const override { return collective_.get_block(); }
+  uint32_t get_partition_count() const override { return collective_.get_block_count(); }
+
   void transfer_rows(const StaticRows& rows) override;
 
   std::vector<Bytes> exchange_payloads(std::vector<Bytes> payloads) override;

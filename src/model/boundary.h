@@ -44,6 +44,8 @@ struct FreshRound {
   std::span<const uint32_t> sent_offsets;
   std::span<const uint32_t> received_offsets;
   RowContent content = has_gradients ? RowContent::kGradients : RowContent::kEmbeddings;
+  // Equally many on all partitions. send_rows reads them, and wait_for_rows replaces them with their sums.
+  std::span<float> summed_values;
 };
 
 // Rows that arrive within the pass that computes them. A round calls the methods in this order. Those that
@@ -153,6 +155,9 @@ struct StaticRows {
 class StaticExchange {
  public:
   virtual ~StaticExchange() = default;
+
+  virtual PartitionId get_partition() const = 0;
+  virtual uint32_t get_partition_count() const = 0;
 
   // Copies each halo row from its owner.
   virtual void transfer_rows(const StaticRows& rows) = 0;

@@ -11,6 +11,14 @@ namespace {
 // The messages of a round cost about as much (journal/output-rounds.md).
 constexpr double kMaxRowRatio = 2;
 constexpr double kMaxAddedBytesPerPair = 32 << 10;
+// Every message of a round carries each sum, which costs a partition about as much as this many coded rows.
+constexpr uint64_t kRowsPerSum = 64;
+
+constexpr uint32_t kNoSum = UINT32_MAX;
+
+bool is_summed(uint64_t contributor_count, uint32_t partition_count) {
+  return contributor_count * (contributor_count - 1) > kRowsPerSum * partition_count;
+}
 
 // A participant other than the owner, as the owner describes it to another one.
 struct Contributor {
@@ -23,7 +31,8 @@ struct CopyRequest {
   struct Node {
     uint32_t mean = 0;
     float share = 0;
-    uint32_t contributor_count = 0;  // without the reader
+    uint32_t contributor_count = 0;  // without the reader, and 0 for a summed node
+    uint32_t sum = kNoSum;
   };
 
   Bytes serialize(ByteView mean_request) const {
@@ -74,16 +83,28 @@ CsrMatrix list_contributors(std::span<const NeighborCut> cuts, const TrainingOut
   return transpose_matrix(rows, outputs.rows.size(), pool);
 }
 
+// By row of the outputs.
+std::vector<uint32_t> assign_sums(const CsrMatrix& contributors, uint32_t first_sum,
+                                  uint32_t partition_count) {
+  std::vector<uint32_t> sums(contributors.get_row_count());
+  for (uint32_t row = 0; row < sums.size(); ++row) {
+    sums[row] = is_summed(contributors.get_degree(row), partition_count) ? first_sum++ : kNoSum;
+  }
+  return sums;
+}
+
 Bytes make_request(const LocalGraph& graph, size_t neighbor, const NeighborCut& cut,
-                   const TrainingOutputs& outputs, const CsrMatrix& contributors) {
+                   const TrainingOutputs& outputs, const CsrMatrix& contributors,
+                   std::span<const uint32_t> sums) {
   CopyRequest request;
   for (const CutDestination& destination : cut.destinations) {
     CopyRequest::Node& node = request.nodes.emplace_back(destination.mean);
+    node.sum = sums[destination.row];
     for (EdgeIndex entry = contributors.offsets[destination.row];
          entry < contributors.offsets[destination.row + 1]; ++entry) {
       if (contributors.columns[entry] == neighbor) {
         node.share = contributors.weights[entry];
-      } else {
+      } else if (node.sum == kNoSum) {
         request.contributors.push_back(
             {graph.neighbor_ids[contributors.columns[entry]], contributors.weights[entry]});
         ++node.contributor_count;
@@ -122,22 +143,40 @@ bool prefers_one_round(double one_round_row_count, double two_round_row_count, d
          added_bytes <= kMaxAddedBytesPerPair * neighbor_count;
 }
 
-bool should_share_outputs(std::span<const NeighborCut> cuts, uint32_t row_count, uint32_t output_count,
-                          StaticExchange& exchange) {
-  std::array<double, 5> counts = {1, static_cast<double>(cuts.size())};
-  auto& [partition_count, pair_count, two_round_count, one_round_count, indirect_count] = counts;
+std::optional<SummedNodes> plan_output_round(std::span<const NeighborCut> cuts, uint32_t row_count,
+                                             uint32_t output_count, StaticExchange& exchange) {
+  const uint32_t partition_count = exchange.get_partition_count();
+  std::array<double, 5> counts = {static_cast<double>(cuts.size())};
+  auto& [pair_count, two_round_count, one_round_count, indirect_count, sum_count] = counts;
   std::vector<uint32_t> contributor_counts(row_count);
   for (const NeighborCut& cut : cuts) {
     two_round_count += 2.0 * cut.get_slot_count();
     one_round_count += cut.mean_count + static_cast<double>(cut.destinations.size());
     for (const CutDestination& destination : cut.destinations) {
-      indirect_count += 2.0 * contributor_counts[destination.row]++;
+      ++contributor_counts[destination.row];
     }
   }
-  one_round_count += indirect_count;
+  for (const uint32_t count : contributor_counts) {
+    if (is_summed(count, partition_count)) {
+      ++sum_count;
+    } else {
+      indirect_count += count * (count - 1.0);
+    }
+  }
+  one_round_count += indirect_count + sum_count * kRowsPerSum * partition_count;
+  std::vector<double> sum_counts(partition_count);
+  sum_counts[exchange.get_partition()] = sum_count;
   exchange.sum_over_partitions(counts);
-  return (indirect_count == 0 || pair_count >= partition_count * (partition_count - 1)) &&
-         prefers_one_round(one_round_count, two_round_count, pair_count, output_count);
+  if ((indirect_count > 0 && pair_count < partition_count * (partition_count - 1.0)) ||
+      !prefers_one_round(one_round_count, two_round_count, pair_count, output_count)) {
+    return std::nullopt;
+  }
+  if (sum_count > 0) {
+    exchange.sum_over_partitions(sum_counts);
+  }
+  return SummedNodes{
+      static_cast<uint32_t>(std::reduce(sum_counts.begin(), sum_counts.begin() + exchange.get_partition())),
+      static_cast<uint32_t>(sum_count)};
 }
 
 // The slots that a partition sends to a neighbor are the means that the neighbor requested, the outputs of
@@ -146,9 +185,11 @@ SharedOutputs share_outputs(const LocalGraph& graph, const CsrMatrix& hub_terms,
                             std::span<const NeighborCut> cuts, const TrainingOutputs& outputs,
                             CsrMatrix& mean_terms, StaticExchange& exchange, ThreadPool& pool) {
   SharedOutputs shared = {.output_terms = list_contributors(cuts, outputs, pool)};
+  const std::vector<uint32_t> sums =
+      assign_sums(shared.output_terms, outputs.summed_nodes.first_own_index, exchange.get_partition_count());
   std::vector<Bytes> payloads(cuts.size());
   pool.run_tasks(cuts.size(), [&](size_t neighbor, int /*thread_index*/) {
-    payloads[neighbor] = make_request(graph, neighbor, cuts[neighbor], outputs, shared.output_terms);
+    payloads[neighbor] = make_request(graph, neighbor, cuts[neighbor], outputs, shared.output_terms, sums);
   });
   payloads = exchange.exchange_payloads(std::move(payloads));
 
@@ -193,13 +234,21 @@ SharedOutputs share_outputs(const LocalGraph& graph, const CsrMatrix& hub_terms,
     shared.received_offsets.push_back(indirect_parts.back() + indirect_means[neighbor].size() - mean_count);
   }
 
+  const uint32_t first_sum_part = mean_count + shared.received_offsets.back();
   CsrMatrix copy_means;
   for (size_t owner = 0; owner < cuts.size(); ++owner) {
     auto contributor = requests[owner].contributors.begin();
     for (const CopyRequest::Node& node : requests[owner].nodes) {
       append_entry(shared.copy_terms, output_parts[owner]++, 1);
-      for (CsrMatrix* matrix : {&shared.copy_terms, &copy_means}) {
-        append_entry(*matrix, mean_offsets[owner] + node.mean, node.share);
+      const uint32_t mean = mean_offsets[owner] + node.mean;
+      append_entry(copy_means, mean, node.share);
+      if (node.sum == kNoSum) {
+        append_entry(shared.copy_terms, mean, node.share);
+      } else {
+        // The sums ascend with their owners and rows, as the copies do.
+        shared.sum_terms.offsets.resize(node.sum + 1, shared.sum_terms.columns.size());
+        append_entry(shared.sum_terms, mean, node.share);
+        append_entry(shared.copy_terms, first_sum_part + node.sum, 1);
       }
       for (const auto end = contributor + node.contributor_count; contributor != end; ++contributor) {
         append_entry(shared.copy_terms, indirect_parts[find_neighbor(graph, contributor->partition)]++,
@@ -210,6 +259,7 @@ SharedOutputs share_outputs(const LocalGraph& graph, const CsrMatrix& hub_terms,
       }
     }
   }
+  shared.sum_terms.offsets.resize(outputs.summed_nodes.total_count + 1, shared.sum_terms.columns.size());
   shared.gradient_terms = transpose_matrix(copy_means, mean_count, pool);
   return shared;
 }

@@ -159,7 +159,7 @@ void receive_slots(const PointRows& point, bool has_gradients, FreshBoundary& bo
 
 uint32_t OutputRound::count_part_rows(const PointPlan& plan) {
   return plan.get_sent_count() + plan.shared_outputs->received_offsets.back() +
-         plan.shared_outputs->get_copy_count();
+         plan.shared_outputs->get_sum_count() + plan.shared_outputs->get_copy_count();
 }
 
 void OutputRound::exchange_parts(const MatrixView& outputs, FreshBoundary& boundary) const {
@@ -168,8 +168,17 @@ void OutputRound::exchange_parts(const MatrixView& outputs, FreshBoundary& bound
   visit_slot_tiles(mean_count, resources, [&](RowRange means, size_t tile, Arena& scratch) {
     copy_rows(compute_slots(point, /*has_gradients=*/false, means, tile, scratch), parts.get_rows(means));
   });
-  boundary.start_round(
-      {point.index, /*has_gradients=*/false, point.width, shared.sent_offsets, shared.received_offsets});
+  const RowRange received_parts = {mean_count, mean_count + shared.received_offsets.back()};
+  const MatrixView sums = parts.get_rows({received_parts.end, received_parts.end + shared.get_sum_count()});
+  if (sums.row_count > 0) {
+    fill_with_zeros(sums);
+    add_weighted_rows(shared.sum_terms, 0, parts, sums);
+  }
+  boundary.start_round({.point = point.index,
+                        .width = point.width,
+                        .sent_offsets = shared.sent_offsets,
+                        .received_offsets = shared.received_offsets,
+                        .summed_values = {sums.get_row(0), size_t{sums.row_count} * sums.column_count}});
   visit_slot_tiles(shared.sent_offsets.back(), resources,
                    [&](RowRange slots, size_t /*tile*/, Arena& scratch) {
                      const MatrixView rows = allocate_rows(slots.get_row_count(), point.width, scratch);
@@ -181,8 +190,7 @@ void OutputRound::exchange_parts(const MatrixView& outputs, FreshBoundary& bound
                      boundary.write_rows(list_slots(slots, scratch), rows);
                    });
   boundary.send_rows();
-  receive_rows(parts.get_rows({mean_count, mean_count + shared.received_offsets.back()}), point.width,
-               /*selection=*/nullptr, boundary, resources);
+  receive_rows(parts.get_rows(received_parts), point.width, /*selection=*/nullptr, boundary, resources);
 }
 
 void OutputRound::add_remote_parts(uint32_t first_row, const MatrixView& outputs) const {

@@ -285,10 +285,12 @@ class PlanBuilder {
     std::vector<NeighborCut> cuts = list_neighbor_cuts(
         graph_, kind == PointKind::kComputed ? is_mean_ : Bytes(graph_.halo_count, 1), edges, pool_);
     const std::span<const LocalRowId> rows = point.destinations->rows;
-    if (may_share_outputs && should_share_outputs(cuts, rows.size(), inputs_.spec.output_count, exchange_)) {
+    if (const std::optional<SummedNodes> summed_nodes =
+            may_share_outputs ? plan_output_round(cuts, rows.size(), inputs_.spec.output_count, exchange_)
+                              : std::nullopt) {
       CsrMatrix means;
-      point.shared_outputs =
-          share_outputs(graph_, inputs_.mean_terms, cuts, {rows, point.row_scales}, means, exchange_, pool_);
+      point.shared_outputs = share_outputs(graph_, inputs_.mean_terms, cuts,
+                                           {rows, point.row_scales, *summed_nodes}, means, exchange_, pool_);
       point.has_rounds = false;
       point.sent_offsets.push_back(means.get_row_count());
       extract_entries(edges, graph_.owned_count);

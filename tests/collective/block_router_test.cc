@@ -8,6 +8,7 @@
 #include <numeric>
 #include <random>
 
+#include "common/arithmetic.h"
 #include "common/random.h"
 #include "common/scope_exit.h"
 #include "net/memory_transport.h"
@@ -74,9 +75,20 @@ void exchange_rounds(BlockCollective& collective, uint64_t seed) {
   collective.sum_over_blocks(sums, kTraffic);
   EXPECT_EQ(sums[0], collective.get_block_count());
   EXPECT_EQ(sums[1], sums[0] * (sums[0] - 1) / 2);
+  // Each block's bit is in one of the values.
+  constexpr uint32_t kBitsPerValue = 16;
+  std::vector<float> bits(divide_rounding_up(collective.get_block_count(), kBitsPerValue));
+  std::vector<float> all_bits = bits;
+  for (BlockId other = 0; other < collective.get_block_count(); ++other) {
+    all_bits[other / kBitsPerValue] += static_cast<float>(1U << other % kBitsPerValue);
+  }
+  bits[block / kBitsPerValue] = static_cast<float>(1U << block % kBitsPerValue);
+  collective.start_summing_round(3, make_payloads(4, block, blocks, true), bits, kTraffic);
   EXPECT_EQ(collective.finish_round(2), make_payloads(2, block, blocks, false));
   finish_sparse_round(1, 1);
   finish_sparse_round(1, 3);
+  finish_sparse_round(3, 4);
+  EXPECT_EQ(bits, all_bits);
 }
 
 TEST(BlockRouterTest, OverlappingRoundsArriveUnderAnyPlacement) {

@@ -4,6 +4,8 @@
 #include <numeric>
 
 #include "collective/all_to_all.h"
+#include "collective/fast_relay_route.h"
+#include "collective/reproducible_sum.h"
 #include "common/random.h"
 #include "net/forwarding_transport.h"
 #include "net/memory_transport.h"
@@ -27,11 +29,23 @@ RoutePlan draw_plan(uint64_t seed, uint32_t partition_count) {
   return plan;
 }
 
+// At most half of the partitions, and none for every third seed.
+std::vector<PartitionId> draw_slow_partitions(uint64_t seed, uint32_t partition_count) {
+  std::vector<PartitionId> partitions;
+  for (PartitionId partition = 0; partition < partition_count; ++partition) {
+    if (hash_keys(seed, 6, partition) % 4 < seed % 3 && 2 * partitions.size() + 2 <= partition_count) {
+      partitions.push_back(partition);
+    }
+  }
+  return partitions;
+}
+
 bool are_neighbors(uint64_t seed, PartitionId first, PartitionId second) {
   return first != second && hash_keys(seed, std::min(first, second), std::max(first, second)) % 8 != 0;
 }
 
-// Starts six rounds of every kind before it finishes any, and compares what they deliver with what was sent.
+// Starts seven rounds of every kind before it finishes any, and compares what they deliver with what was
+// sent.
 void check_rounds(Transport& transport, uint64_t seed) {
   const PartitionId partition = transport.get_partition();
   std::vector<PartitionId> neighbors;
@@ -53,7 +67,10 @@ void check_rounds(Transport& transport, uint64_t seed) {
   const auto get_tag = [&](int round) { return static_cast<uint8_t>(hash_keys(seed, round, 4) % 2); };
   const auto get_modulus = [&](int round) { return static_cast<uint32_t>(hash_keys(seed, round, 5) % 4); };
 
-  AllToAll all_to_all(transport, neighbors, draw_plan(seed, transport.get_partition_count()));
+  const uint32_t partition_count = transport.get_partition_count();
+  AllToAll all_to_all(transport, neighbors,
+                      avoid_slow_relays(draw_plan(seed, partition_count), partition_count,
+                                        draw_slow_partitions(seed, partition_count)));
   for (int round = 0; round < 6; ++round) {
     if (const uint32_t modulus = get_modulus(round); modulus == 0) {
       all_to_all.start_round(get_tag(round), make_payloads(round, /*is_sender=*/true),
@@ -63,6 +80,16 @@ void check_rounds(Transport& transport, uint64_t seed) {
                                     TrafficClass::kBoundary, {modulus, round % modulus});
     }
   }
+  // A missing or repeated term would change the sum of the hashes.
+  const auto make_term = [&](PartitionId holder) {
+    return static_cast<double>(hash_keys(seed, holder) >> 30);
+  };
+  std::array values = {make_term(partition)};
+  ReproducibleSum<double> sum(transport.get_partition_count());
+  sum.reset_sums(values.size());
+  sum.add_terms(values);
+  all_to_all.start_reducing_round(2, make_payloads(6, /*is_sender=*/true), TrafficClass::kBoundary,
+                                  sum.make_round_reduction(values));
   for (int round = 0; round < 6; ++round) {
     const std::vector<Bytes> expected = make_payloads(round, /*is_sender=*/false);
     EXPECT_EQ(get_modulus(round) == 0
@@ -72,6 +99,14 @@ void check_rounds(Transport& transport, uint64_t seed) {
               expected)
         << "seed=" << seed << " round=" << round;
   }
+  const std::vector<Bytes> expected = make_payloads(6, /*is_sender=*/false);
+  EXPECT_EQ(all_to_all.finish_sparse_round(2, [&](size_t index) { return !expected[index].empty(); }),
+            expected);
+  double expected_sum = 0;
+  for (PartitionId holder = 0; holder < transport.get_partition_count(); ++holder) {
+    expected_sum += make_term(holder);
+  }
+  EXPECT_EQ(values[0], expected_sum) << "seed=" << seed;
 }
 
 TEST(RouteTest, EveryRouteDeliversTheSamePayloads) {
@@ -217,12 +252,7 @@ TEST(RoutePlanTest, RelaysOnlyWhereMessagesCostMoreThanBytesAndHops) {
 TEST(RoutePlanTest, ASlowPartitionRelaysOnlyForSlowOnes) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     const uint32_t partition_count = 4 + hash_keys(seed) % 60;
-    std::vector<PartitionId> slow_partitions;
-    for (PartitionId partition = 0; partition < partition_count; ++partition) {
-      if (hash_keys(seed, 6, partition) % 3 == 0 && 2 * slow_partitions.size() + 2 <= partition_count) {
-        slow_partitions.push_back(partition);
-      }
-    }
+    const std::vector<PartitionId> slow_partitions = draw_slow_partitions(seed, partition_count);
     const RoutePlan original = draw_plan(seed, partition_count);
     const RoutePlan plan = avoid_slow_relays(original, partition_count, slow_partitions);
     ASSERT_EQ(plan.is_relayed(), original.is_relayed());
@@ -231,10 +261,22 @@ TEST(RoutePlanTest, ASlowPartitionRelaysOnlyForSlowOnes) {
       EXPECT_EQ(plan.gateways[gateway], gateway);
       // Only a host whose partitions are all slow keeps a slow gateway.
       EXPECT_TRUE(!std::ranges::binary_search(slow_partitions, gateway) ||
-                  (!original.gateways.empty() && std::ranges::binary_search(slow_partitions, partition)));
+                  std::ranges::binary_search(slow_partitions, partition));
     }
-    EXPECT_EQ(plan.gateways.empty(),
-              original.gateways.empty() && (slow_partitions.empty() || !original.is_relayed()));
+    EXPECT_EQ(plan.gateways.empty(), original.gateways.empty());
+    if (!original.is_relayed() || !original.gateways.empty()) {
+      EXPECT_THAT(plan.slow_partitions, testing::IsEmpty());
+      continue;
+    }
+    // It sends only before it has received anything, and within the hops of the plain route.
+    for (const PartitionId partition : slow_partitions) {
+      const FastRelayRoute route(partition, partition_count, plan.slow_partitions, plan.hop_count);
+      ASSERT_EQ(route.get_hops().size(), original.hop_count);
+      for (size_t index = 0; index < original.hop_count; ++index) {
+        EXPECT_EQ(route.get_hops()[index].receivers.empty(), index > 0);
+        EXPECT_EQ(route.get_hops()[index].senders.empty(), index + 1 < original.hop_count);
+      }
+    }
   }
 }
 

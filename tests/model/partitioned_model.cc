@@ -159,6 +159,10 @@ class PartitionedModel::Partition final : public StaleBoundary, public FreshBoun
     slot_values_.resize(size_t{round_.received_offsets.back()} * round_.width);
     ASSERT_EQ(received.size(), view_bytes(slot_values_).size());
     received.copy(reinterpret_cast<char*>(slot_values_.data()), received.size());
+    std::vector<double> sums(round_.summed_values.begin(), round_.summed_values.end());
+    sum_over_partitions(sums);
+    std::ranges::transform(sums, round_.summed_values.begin(),
+                           [](double sum) { return static_cast<float>(sum); });
   }
 
   void read_rows(std::span<const uint32_t> slots, const MatrixView& rows) override {
@@ -171,10 +175,15 @@ class PartitionedModel::Partition final : public StaleBoundary, public FreshBoun
 
   void finish_round() override { slot_values_.clear(); }
 
+  PartitionId get_partition() const override {
+    return std::ranges::find(shared_.partitions, this, &std::unique_ptr<Partition>::get) -
+           shared_.partitions.begin();
+  }
+  uint32_t get_partition_count() const override { return shared_.partitions.size(); }
+
   std::vector<Bytes> exchange_payloads(std::vector<Bytes> payloads) override {
     payloads_ = std::move(payloads);
-    const size_t own_index = std::ranges::find(shared_.partitions, this, &std::unique_ptr<Partition>::get) -
-                             shared_.partitions.begin();
+    const PartitionId own_index = get_partition();
     shared_.barrier.arrive_and_wait();
     std::vector<Bytes> received;
     received.reserve(shared_.partitions.size());

@@ -111,6 +111,48 @@ TEST_P(SharedOutputsTest, AnEvaluationWithoutOutputsSendsFewerRowsForTheSameSums
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SharedOutputsTest, testing::Range(0, 16));
 
+// Without their sums, the hubs' rows would be over twice those of two rounds.
+TEST(OutputRoundsTest, SummedHubsKeepOneRoundAndTheGradientOfOnePartition) {
+  constexpr uint32_t kManyPartitionCount = 72;
+  constexpr uint32_t kSize = 64;
+  for (uint64_t seed = 0; seed < 3; ++seed) {
+    std::mt19937_64 random(seed);
+    TestGraph graph = make_test_graph({.node_count = kManyPartitionCount * kSize, .has_edge_weights = true});
+    std::erase_if(graph.edges,
+                  [](const TestEdge& edge) { return edge.source / kSize != edge.destination / kSize; });
+    PartitioningOptions partitioning = {.first_nodes = {}, .is_fresh = true};
+    for (uint32_t node = 0; node < graph.node_count; ++node) {
+      graph.edges.push_back({(node + kSize * (1 + node % 5)) % graph.node_count, node});
+      if (node % kSize == 0) {
+        partitioning.first_nodes.push_back(node);
+      }
+    }
+    // Two hubs have one owner, and each lacks another partition.
+    for (const uint32_t hub : {3U, 40 * kSize + 5, 40 * kSize + 9, graph.node_count - 1}) {
+      graph.targets.splits[hub] = Split::kTrain;
+      for (uint32_t partition = 0; partition < kManyPartitionCount; ++partition) {
+        for (uint32_t index = 0; index < 2 && partition != (hub + seed) % kManyPartitionCount; ++index) {
+          graph.edges.push_back({static_cast<uint32_t>(partition * kSize + 10 + random() % 50), hub,
+                                 static_cast<float>(1 + random() % 3)});
+        }
+      }
+    }
+    JobConfig config = {.model = seed == 1 ? "gcn" : "sage", .hidden = 24, .dropout = 0.2};
+    config.precision = "fp32";
+    const ModelSpec spec = {config, graph.feature_count, 5, Task::kMulticlass, /*has_edge_weights=*/true};
+    const std::vector<float> weights = make_initial_weights(spec);
+    const GradientResult expected =
+        PartitionedModel(spec, graph, {.is_fresh = true}).compute_gradient(weights, 2);
+    PartitionedModel model(spec, graph, partitioning);
+    const GradientResult result = model.compute_gradient(weights, 2);
+    EXPECT_EQ(model.count_waits(), 1);
+    EXPECT_NEAR(result.loss, expected.loss, 1e-5 * expected.loss);
+    EXPECT_LT(compute_relative_error(result.gradient,
+                                     std::vector<double>(expected.gradient.begin(), expected.gradient.end())),
+              2e-6);
+  }
+}
+
 TEST(OutputRoundsTest, NodesWithManyParticipantsKeepTwoRounds) {
   TestGraph graph = make_uncut_graph({.node_count = kNodeCount});
   for (uint32_t node = 0; node < kNodeCount; ++node) {

@@ -31,6 +31,9 @@ class IdleBoundary : public StaleBoundary, public FreshBoundary, public StaticEx
   }
   void finish_round() override {}
 
+  PartitionId get_partition() const override { return 0; }
+  uint32_t get_partition_count() const override { return 1; }
+
   // Static halo rows repeat the owned ones.
   void transfer_rows(const StaticRows& rows) override {
     const std::span owned_rows = rows.owned_rows;
