@@ -46,6 +46,10 @@ class Model {
   // Frees the memory that stale passes do not need, so that the caches can take it. It changes no result.
   virtual void release_fresh_buffers() {}
 
+  // Does what only the first training pass has to, such as encoding the features and mapping its buffers'
+  // pages, so that no other partition waits for that. It does not communicate, and changes no result.
+  virtual void warm_up_training() {}
+
   // Runs the forward and backward pass with the dropout masks of `step`. Overwrites `gradient` with this
   // partition's share of the gradient and returns its share of the loss. Both are already divided by global
   // counts, so their sums over the partitions are those of the mean training loss. `statistics` is empty or

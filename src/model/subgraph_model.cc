@@ -27,6 +27,20 @@ std::vector<LocalRowId> list_rows(const RowLists& lists) {
   return rows;
 }
 
+// Discards the sent rows, and receives zeros.
+class NullBoundary final : public FreshBoundary {
+ public:
+  void start_round(const FreshRound& /*round*/) override {}
+  void write_rows(std::span<const uint32_t> /*slots*/, const MatrixView& /*rows*/) override {}
+  void send_rows() override {}
+  void wait_for_rows() override {}
+  void read_rows(std::span<const uint32_t> /*slots*/, const MatrixView& rows) override {
+    fill_with_zeros(rows);
+  }
+  void finish_round() override {}
+  void sum_over_partitions(std::span<double> /*values*/) override {}
+};
+
 class SubgraphModel final : public Model {
  public:
   SubgraphModel(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange, ThreadPool& pool)
@@ -69,6 +83,23 @@ class SubgraphModel final : public Model {
       }
     }
     return value_count / std::max<uint64_t>(round_count, 1);
+  }
+
+  // Only a real pass touches exactly the pages that the later ones need. Its outputs stand in for their
+  // gradient.
+  void warm_up_training() override {
+    if (!network_->plans.fresh_training || network_->plans.stale_training) {
+      return;
+    }
+    const std::vector<float> weights = make_initial_weights(spec_);
+    NullBoundary null_boundary;
+    const Boundary boundary = {null_boundary};
+    const PassOptions options = {0, select_precision(spec_)};
+    SubgraphPass pass(*network_, weights, boundary, options);
+    const auto keep_outputs = [](const auto&... /*arguments*/) {};
+    pass.run_forward_pass(keep_outputs, keep_outputs);
+    std::vector<float> gradient(weights.size());
+    pass.run_backward_pass(gradient);
   }
 
   double compute_gradient(std::span<const float> weights, Step step, const Boundary& boundary,

@@ -61,6 +61,9 @@ void BlockBuilder::build_blocks(const BlockSource& source, const BlockStore& sto
     }
     built_blocks_[blocks_[index]] =
         store.build_block_alone(blocks_[index], std::move(shards.at(index)), payloads, is_cancelled_);
+    if (!is_cancelled_) {
+      built_blocks_[blocks_[index]].block->warm_up_training();
+    }
   }
 }
 

@@ -44,6 +44,9 @@ class GraphBlock {
   // `spec` and `pool` must outlive the block. `collective` is used only during the call.
   GraphBlock(const ModelSpec& spec, Partition partition, BlockCollective& collective, ThreadPool& pool);
 
+  // See Model::warm_up_training. It is no collective call, and may precede start_generation.
+  void warm_up_training() { model_->warm_up_training(); }
+
   // Precedes every other call that is not const. The block then has no caches. `collective` must outlive its
   // use, and `write_trace_line` may be null.
   void start_generation(BlockCollective& collective, Generation generation,
