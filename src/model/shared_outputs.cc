@@ -4,6 +4,8 @@
 #include <array>
 #include <numeric>
 
+#include "kernels/rows.h"
+
 namespace halograph {
 namespace {
 
@@ -124,6 +126,27 @@ uint32_t find_neighbor(const LocalGraph& graph, PartitionId partition) {
 
 }  // namespace
 
+RowTerms::RowTerms(CsrMatrix matrix) : matrix_(std::move(matrix)), entry_rows_(matrix_.columns.size()) {
+  for (uint32_t row = 0; row < get_row_count(); ++row) {
+    std::fill_n(entry_rows_.data() + matrix_.offsets[row], matrix_.get_degree(row), row);
+  }
+}
+
+void RowTerms::add_product(uint32_t first_row, const MatrixView& sources, const MatrixView& sums) const {
+  const EdgeIndex first_entry = matrix_.offsets[first_row];
+  // With both kinds of indices, the source's row count is that of the copy.
+  MatrixView terms = sources;
+  terms.row_count = matrix_.offsets[first_row + sums.row_count] - first_entry;
+  if (terms.row_count > 0) {
+    copy_rows(terms, sums,
+              {.source_rows = &matrix_.columns[first_entry],
+               .destination_rows = &entry_rows_[first_entry],
+               .first_destination_row = first_row,
+               .row_scales = &matrix_.weights[first_entry],
+               .accumulate = true});
+  }
+}
+
 void append_targets(const NodeTargets& source, size_t first_row, size_t row_count, NodeTargets& targets) {
   const auto append_values = [&](const auto& values, auto& output) {
     const size_t width = values.empty() ? 0 : values.size() / source.splits.size();
@@ -184,12 +207,13 @@ std::optional<SummedNodes> plan_output_round(std::span<const NeighborCut> cuts, 
 SharedOutputs share_outputs(const LocalGraph& graph, const CsrMatrix& hub_terms,
                             std::span<const NeighborCut> cuts, const TrainingOutputs& outputs,
                             CsrMatrix& mean_terms, StaticExchange& exchange, ThreadPool& pool) {
-  SharedOutputs shared = {.output_terms = list_contributors(cuts, outputs, pool)};
+  SharedOutputs shared;
+  CsrMatrix output_terms = list_contributors(cuts, outputs, pool);
   const std::vector<uint32_t> sums =
-      assign_sums(shared.output_terms, outputs.summed_nodes.first_own_index, exchange.get_partition_count());
+      assign_sums(output_terms, outputs.summed_nodes.first_own_index, exchange.get_partition_count());
   std::vector<Bytes> payloads(cuts.size());
   pool.run_tasks(cuts.size(), [&](size_t neighbor, int /*thread_index*/) {
-    payloads[neighbor] = make_request(graph, neighbor, cuts[neighbor], outputs, shared.output_terms, sums);
+    payloads[neighbor] = make_request(graph, neighbor, cuts[neighbor], outputs, output_terms, sums);
   });
   payloads = exchange.exchange_payloads(std::move(payloads));
 
@@ -214,7 +238,7 @@ SharedOutputs share_outputs(const LocalGraph& graph, const CsrMatrix& hub_terms,
   }
 
   const uint32_t mean_count = mean_offsets.back();
-  std::vector<EdgeIndex> next_entries(shared.output_terms.offsets.begin(), shared.output_terms.offsets.end());
+  std::vector<EdgeIndex> next_entries(output_terms.offsets.begin(), output_terms.offsets.end());
   // By neighbor, the parts that are its first outputs and its first indirect mean.
   std::vector<uint32_t> output_parts;
   std::vector<uint32_t> indirect_parts;
@@ -225,7 +249,7 @@ SharedOutputs share_outputs(const LocalGraph& graph, const CsrMatrix& hub_terms,
     }
     for (const CutDestination& destination : cuts[neighbor].destinations) {
       shared.sent_rows.push_back(mean_count + destination.row);
-      shared.output_terms.columns[next_entries[destination.row]++] = first_part + destination.mean;
+      output_terms.columns[next_entries[destination.row]++] = first_part + destination.mean;
     }
     std::ranges::copy(indirect_means[neighbor], std::back_inserter(shared.sent_rows));
     shared.sent_offsets.push_back(shared.sent_rows.size());
@@ -235,32 +259,37 @@ SharedOutputs share_outputs(const LocalGraph& graph, const CsrMatrix& hub_terms,
   }
 
   const uint32_t first_sum_part = mean_count + shared.received_offsets.back();
+  CsrMatrix sum_terms;
+  CsrMatrix copy_terms;
   CsrMatrix copy_means;
   for (size_t owner = 0; owner < cuts.size(); ++owner) {
     auto contributor = requests[owner].contributors.begin();
     for (const CopyRequest::Node& node : requests[owner].nodes) {
-      append_entry(shared.copy_terms, output_parts[owner]++, 1);
+      append_entry(copy_terms, output_parts[owner]++, 1);
       const uint32_t mean = mean_offsets[owner] + node.mean;
       append_entry(copy_means, mean, node.share);
       if (node.sum == kNoSum) {
-        append_entry(shared.copy_terms, mean, node.share);
+        append_entry(copy_terms, mean, node.share);
       } else {
         // The sums ascend with their owners and rows, as the copies do.
-        shared.sum_terms.offsets.resize(node.sum + 1, shared.sum_terms.columns.size());
-        append_entry(shared.sum_terms, mean, node.share);
-        append_entry(shared.copy_terms, first_sum_part + node.sum, 1);
+        sum_terms.offsets.resize(node.sum + 1, sum_terms.columns.size());
+        append_entry(sum_terms, mean, node.share);
+        append_entry(copy_terms, first_sum_part + node.sum, 1);
       }
       for (const auto end = contributor + node.contributor_count; contributor != end; ++contributor) {
-        append_entry(shared.copy_terms, indirect_parts[find_neighbor(graph, contributor->partition)]++,
+        append_entry(copy_terms, indirect_parts[find_neighbor(graph, contributor->partition)]++,
                      contributor->share);
       }
-      for (CsrMatrix* matrix : {&shared.copy_terms, &copy_means}) {
+      for (CsrMatrix* matrix : {&copy_terms, &copy_means}) {
         matrix->offsets.push_back(matrix->columns.size());
       }
     }
   }
-  shared.sum_terms.offsets.resize(outputs.summed_nodes.total_count + 1, shared.sum_terms.columns.size());
-  shared.gradient_terms = transpose_matrix(copy_means, mean_count, pool);
+  sum_terms.offsets.resize(outputs.summed_nodes.total_count + 1, sum_terms.columns.size());
+  shared.output_terms = RowTerms(std::move(output_terms));
+  shared.sum_terms = RowTerms(std::move(sum_terms));
+  shared.copy_terms = RowTerms(std::move(copy_terms));
+  shared.gradient_terms = RowTerms(transpose_matrix(copy_means, mean_count, pool));
   return shared;
 }
 

@@ -16,6 +16,22 @@
 
 namespace halograph {
 
+// A sparse matrix whose rows have about two entries, so that its product is one loop over the entries.
+class RowTerms {
+ public:
+  RowTerms() = default;
+  explicit RowTerms(CsrMatrix matrix);
+
+  uint32_t get_row_count() const { return matrix_.get_row_count(); }
+
+  // Adds the product of `sources` and the rows from `first_row` on to `sums`.
+  void add_product(uint32_t first_row, const MatrixView& sources, const MatrixView& sums) const;
+
+ private:
+  CsrMatrix matrix_;
+  LargeVector<uint32_t> entry_rows_;
+};
+
 // The columns of the matrices are *parts*: the means that this partition computes, then the received slots,
 // then the sums.
 struct SharedOutputs {
@@ -26,10 +42,10 @@ struct SharedOutputs {
   std::vector<uint32_t> received_offsets = {0};
   // By sent slot: a mean, or the mean count plus a row of the outputs.
   std::vector<uint32_t> sent_rows;
-  CsrMatrix output_terms;    // by row of the outputs, what the other participants add
-  CsrMatrix sum_terms;       // by summed node of any partition, what this partition adds
-  CsrMatrix copy_terms;      // by copy, its outputs
-  CsrMatrix gradient_terms;  // by mean, its gradient; these columns are copies
+  RowTerms output_terms;    // by row of the outputs, what the other participants add
+  RowTerms sum_terms;       // by summed node of any partition, what this partition adds
+  RowTerms copy_terms;      // by copy, its outputs
+  RowTerms gradient_terms;  // by mean, its gradient; these columns are copies
   NodeTargets copy_targets;
 };
 

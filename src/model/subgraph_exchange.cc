@@ -69,30 +69,6 @@ void receive_rows(const MatrixView& rows, uint32_t width, const SlotSelection* s
   boundary.finish_round();
 }
 
-// Adds the product of `sources` and the rows of `terms` from `first_row` on. Most rows have at most two
-// terms.
-void add_weighted_rows(const CsrMatrix& terms, uint32_t first_row, const MatrixView& sources,
-                       const MatrixView& sums) {
-  constexpr EdgeIndex kPrefetchDistance = 12;
-  const EdgeIndex end_entry = terms.offsets[first_row + sums.row_count];
-  const EdgeIndex* row_ends = &terms.offsets[first_row + 1];
-  uint32_t row = 0;
-  for (EdgeIndex entry = terms.offsets[first_row]; entry < end_entry; ++entry) {
-    __builtin_prefetch(
-        sources.get_row(terms.columns[std::min(entry + kPrefetchDistance, terms.columns.size() - 1)]));
-    while (row_ends[row] <= entry) {
-      ++row;
-    }
-    const float* source = sources.get_row(terms.columns[entry]);
-    const float weight = terms.weights[entry];
-    float* sum = sums.get_row(row);
-#pragma omp simd
-    for (size_t column = 0; column < sums.column_count; ++column) {
-      sum[column] += weight * source[column];
-    }
-  }
-}
-
 RowTile make_row_tile(LocalRowId first_row, const MatrixView& values) {
   return {{first_row, first_row + values.row_count}, values.get_row(0), values.stride};
 }
@@ -172,7 +148,7 @@ void OutputRound::exchange_parts(const MatrixView& outputs, FreshBoundary& bound
   const MatrixView sums = parts.get_rows({received_parts.end, received_parts.end + shared.get_sum_count()});
   if (sums.row_count > 0) {
     fill_with_zeros(sums);
-    add_weighted_rows(shared.sum_terms, 0, parts, sums);
+    shared.sum_terms.add_product(0, parts, sums);
   }
   boundary.start_round({.point = point.index,
                         .width = point.width,
@@ -194,7 +170,7 @@ void OutputRound::exchange_parts(const MatrixView& outputs, FreshBoundary& bound
 }
 
 void OutputRound::add_remote_parts(uint32_t first_row, const MatrixView& outputs) const {
-  add_weighted_rows(point.plan.shared_outputs->output_terms, first_row, parts, outputs);
+  point.plan.shared_outputs->output_terms.add_product(first_row, parts, outputs);
 }
 
 void OutputRound::compute_mean_gradients(const CopyLoss& apply_loss) const {
@@ -202,13 +178,13 @@ void OutputRound::compute_mean_gradients(const CopyLoss& apply_loss) const {
   const MatrixView copies = parts.get_rows({parts.row_count - shared.get_copy_count(), parts.row_count});
   visit_slot_tiles(copies.row_count, resources, [&](RowRange rows, size_t /*tile*/, Arena& scratch) {
     fill_with_zeros(copies.get_rows(rows));
-    add_weighted_rows(shared.copy_terms, rows.begin, parts, copies.get_rows(rows));
+    shared.copy_terms.add_product(rows.begin, parts, copies.get_rows(rows));
     apply_loss(rows, copies.get_rows(rows), scratch);
   });
   const MatrixView gradients = point.get_slots(/*has_gradients=*/true);
   visit_slot_tiles(gradients.row_count, resources, [&](RowRange means, size_t /*tile*/, Arena& /*scratch*/) {
     fill_with_zeros(gradients.get_rows(means));
-    add_weighted_rows(shared.gradient_terms, means.begin, copies, gradients.get_rows(means));
+    shared.gradient_terms.add_product(means.begin, copies, gradients.get_rows(means));
   });
 }
 

@@ -237,7 +237,7 @@ RoutePlan plan_modeled_route(uint32_t partition_count, double payload_bytes, Net
         measure_and_plan_route(transport, {partition_count - 1.0, (partition_count - 1) * payload_bytes}, 0);
   });
   EXPECT_THAT(plans, testing::Each(testing::FieldsAre(plans[0].hop_count, plans[0].max_relayed_bytes,
-                                                      plans[0].gateways)));
+                                                      plans[0].gateways, plans[0].slow_partitions)));
   return plans[0];
 }
 

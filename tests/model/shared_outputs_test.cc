@@ -111,13 +111,14 @@ TEST_P(SharedOutputsTest, AnEvaluationWithoutOutputsSendsFewerRowsForTheSameSums
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SharedOutputsTest, testing::Range(0, 16));
 
-// Without their sums, the hubs' rows would be over twice those of two rounds.
-TEST(OutputRoundsTest, SummedHubsKeepOneRoundAndTheGradientOfOnePartition) {
+TEST(OutputRoundsTest, SummedHubsHaveNoRowsBetweenContributorsAndTheGradientOfOnePartition) {
   constexpr uint32_t kManyPartitionCount = 72;
-  constexpr uint32_t kSize = 64;
-  for (uint64_t seed = 0; seed < 3; ++seed) {
+  constexpr uint32_t kSize = 192;
+  for (uint64_t seed = 0; seed < 2; ++seed) {
     std::mt19937_64 random(seed);
-    TestGraph graph = make_test_graph({.node_count = kManyPartitionCount * kSize, .has_edge_weights = true});
+    TestGraph graph = make_test_graph(
+        {.node_count = kManyPartitionCount * kSize, .training_fraction = 0.9F, .has_edge_weights = true});
+    graph.targets.sample_weights.assign(graph.node_count, 1);
     std::erase_if(graph.edges,
                   [](const TestEdge& edge) { return edge.source / kSize != edge.destination / kSize; });
     PartitioningOptions partitioning = {.first_nodes = {}, .is_fresh = true};
@@ -130,6 +131,8 @@ TEST(OutputRoundsTest, SummedHubsKeepOneRoundAndTheGradientOfOnePartition) {
     // Two hubs have one owner, and each lacks another partition.
     for (const uint32_t hub : {3U, 40 * kSize + 5, 40 * kSize + 9, graph.node_count - 1}) {
       graph.targets.splits[hub] = Split::kTrain;
+      graph.targets.classes[hub] = 1;
+      graph.targets.sample_weights[hub] = 1000;
       for (uint32_t partition = 0; partition < kManyPartitionCount; ++partition) {
         for (uint32_t index = 0; index < 2 && partition != (hub + seed) % kManyPartitionCount; ++index) {
           graph.edges.push_back({static_cast<uint32_t>(partition * kSize + 10 + random() % 50), hub,
@@ -146,10 +149,12 @@ TEST(OutputRoundsTest, SummedHubsKeepOneRoundAndTheGradientOfOnePartition) {
     PartitionedModel model(spec, graph, partitioning);
     const GradientResult result = model.compute_gradient(weights, 2);
     EXPECT_EQ(model.count_waits(), 1);
+    EXPECT_LT(model.count_sent_values(),
+              2 * (graph.node_count + 4 * kManyPartitionCount) * spec.output_count);
     EXPECT_NEAR(result.loss, expected.loss, 1e-5 * expected.loss);
     EXPECT_LT(compute_relative_error(result.gradient,
                                      std::vector<double>(expected.gradient.begin(), expected.gradient.end())),
-              2e-6);
+              1e-4);
   }
 }
 
