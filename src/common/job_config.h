@@ -31,6 +31,7 @@ struct JobConfig {
   std::string linear_head = "auto";
   bool edge_weights = true;
   bool edge_features = true;
+  int64_t node_embeddings = 0;
   std::string decoder = "mlp";
   std::string standardize = "auto";
   std::string model_outputs;

@@ -59,7 +59,8 @@ program::RowsByDepth order_rows_around_sensors(const ModelSpec& spec, LocalGraph
     return {};
   }
   const auto find_max_depth = [&](const program::Schedule& schedule) {
-    return compute_row_depths(spec.program->graph, schedule).find_max_limited_depth();
+    return compute_row_depths(spec.program->graph, schedule, spec.program->node_embedding_gradient)
+        .find_max_limited_depth();
   };
   return order_rows_by_distance(SensorRows(graph).rows,
                                 std::max(find_max_depth(spec.program->evaluation_schedule),
@@ -71,6 +72,9 @@ program::RowsByDepth order_rows_around_sensors(const ModelSpec& spec, LocalGraph
 // all training passes must have the same rounds.
 int64_t count_concurrent_windows(const ModelSpec& spec, LocalRowId row_count, bool has_halo,
                                  StaticExchange& exchange) {
+  if (has_batch_statistics(spec)) {
+    return spec.config.batch_size;
+  }
   const double max_count = bound_concurrent_windows(spec, row_count);
   // Entry 0 counts the partitions with a halo, and entry i those without the memory for i windows.
   std::vector<double> partition_counts(static_cast<size_t>(bound_concurrent_windows(spec, 0)) + 1);

@@ -140,21 +140,11 @@ void validate_program_inputs(const ModelSpec& spec) {
                 "time_features is {:?}, but the captured model does not read time_features",
                 spec.config.time_features);
   }
-}
-
-// Each window is a separate pass, so a batch normalization would use one window's statistics in training, and
-// those of all windows in evaluations.
-void refuse_batch_statistics(const JobConfig& config) {
-  if (!is_captured(config) || config.batch_size == 1) {
-    return;
-  }
-  for (const program::Tensor& tensor : program::parse_program(config.program).tensors) {
-    if (tensor.update != program::kNoValue) {
+  const program::ValueGraph& graph = spec.program->graph;
+  for (const program::ValueId id : graph.list_dependencies(spec.program->evaluation_schedule.outputs)) {
+    if (graph[id].opcode == Opcode::kSumWindows) {
       throw_error(ErrorCode::kInvalidArgument,
-                  "the captured model updates {:?} from the statistics of a batch, which cannot span the "
-                  "batch_size={} windows of a step; replace its batch normalization with LayerNorm, or set "
-                  "batch_size to 1",
-                  tensor.key, config.batch_size);
+                  "the program's evaluation has sum_windows, so a forecast would depend on other windows");
     }
   }
 }
@@ -218,7 +208,6 @@ void validate_series_spec(const ModelSpec& spec) {
                   "--times`",
                   config.forecast_times);
     }
-    refuse_batch_statistics(config);
     require_windows(spec, Split::kTrain, "training");
     require_windows(spec, Split::kValidation, "validation");
     require_windows(spec, Split::kTest, "test");
@@ -250,6 +239,10 @@ void compute_time_features(const ModelSpec& spec, int64_t time_index, std::span<
       *feature++ = static_cast<float>(std::cos(angle));
     }
   }
+}
+
+bool has_batch_statistics(const ModelSpec& spec) {
+  return spec.series && spec.config.steps != 0 && spec.program->get_input_width(Opcode::kSumWindows) > 0;
 }
 
 double bound_concurrent_windows(const ModelSpec& spec, double row_count) {

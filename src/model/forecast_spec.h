@@ -30,8 +30,11 @@ uint32_t count_model_inputs(const ModelSpec& spec);
 // Fills [window, time feature] for the window at `time_index`.
 void compute_time_features(const ModelSpec& spec, int64_t time_index, std::span<float> features);
 
-// An upper bound of the windows whose passes run together and share their rounds, on a partition with
-// `row_count` owned and halo rows. Each has its own memory. See journal/forecasting.md.
+// Whether a training pass sums over the windows of its batch, which must then all run together.
+bool has_batch_statistics(const ModelSpec& spec);
+
+// Otherwise, an upper bound of the windows whose passes run together and share their rounds, on a partition
+// with `row_count` owned and halo rows. Each has its own memory. See journal/forecasting.md.
 double bound_concurrent_windows(const ModelSpec& spec, double row_count);
 
 // The memory of the values of one of those windows.

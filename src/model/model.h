@@ -28,6 +28,8 @@ struct NodeOutputs {
   LargeVector<InputPairId> sensor_columns;
 };
 
+class NodeEmbeddingInput;
+
 // Results are a function of the arguments, the graph, the thread count and the instruction set.
 class Model {
  public:
@@ -42,6 +44,9 @@ class Model {
   // The values that this partition sends in the mean round of a fresh training pass. Nothing stands for about
   // one hidden row per boundary slot.
   virtual std::optional<uint64_t> count_round_values() const { return std::nullopt; }
+
+  // Null without config.node_embeddings.
+  virtual NodeEmbeddingInput* get_node_embedding_input() { return nullptr; }
 
   // Frees the memory that stale passes do not need, so that the caches can take it. It changes no result.
   virtual void release_fresh_buffers() {}

@@ -44,6 +44,16 @@ void sum_global_value(const program::Value& value, std::span<const MatrixView> r
   }
 }
 
+void sum_instances(const program::Value& value, std::span<const MatrixView> rows) {
+  std::vector<double> sums(value.width);
+  for (const MatrixView& row : rows) {
+    std::transform(sums.begin(), sums.end(), row.get_row(0), sums.begin(), std::plus());
+  }
+  for (const MatrixView& row : rows) {
+    std::ranges::transform(sums, row.get_row(0), [](double sum) { return static_cast<float>(sum); });
+  }
+}
+
 }  // namespace
 
 ProgramRunner::ProgramRunner(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange,
@@ -123,6 +133,8 @@ void ProgramRunner::run_pass(const program::Schedule& schedule, std::span<const 
           for (size_t instance = 0; instance < rows.size(); ++instance) {
             apply_loss(rows[instance], instance);
           }
+        } else if (value.opcode == Opcode::kSumWindows) {
+          sum_instances(value, rows);
         } else if (value.opcode == Opcode::kSumPartitions) {
           sum_global_value(value, rows, boundary.fresh);
         } else if (boundary.stale != nullptr && !exchanged_values.insert(&value).second) {

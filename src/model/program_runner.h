@@ -27,6 +27,7 @@ class ProgramRunner {
   size_t get_instance_count() const { return instance_count_; }
 
   TileScheduler& get_scheduler() { return scheduler_; }
+  std::span<const InputNodeId> get_input_node_ids() const { return executor_.get_input_node_ids(); }
   const RowMasks& get_loss_masks() const { return loss_masks_; }
 
   // The memory of an input, whose owned rows the caller may change before any pass. Absent if no pass of the

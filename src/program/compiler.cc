@@ -14,7 +14,8 @@
 namespace halograph::program {
 namespace {
 
-// The values that every rewrite keeps. The update of each tensor follows, and then the gradient of each.
+// The values that every rewrite keeps. The update of each tensor follows, and then the results of
+// add_gradients.
 enum RootIndex : uint8_t {
   kEvaluationScores,
   kEvaluationLosses,
@@ -117,6 +118,7 @@ CompiledProgram compile_program(Program source) {
     program.tensors[index].update = roots[kFirstUpdate + index];
     program.gradients.push_back(roots[kFirstUpdate + program.tensors.size() + index]);
   }
+  program.node_embedding_gradient = roots.back();
   validate_values(program);
 
   const ValueGraph& graph = program.graph;

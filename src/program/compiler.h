@@ -13,6 +13,8 @@ namespace halograph::program {
 struct CompiledProgram : Program {
   // By tensor, one partition's share of its gradient, or kNoValue if it has none.
   std::vector<ValueId> gradients;
+  // The whole gradient of the owned nodes' embeddings, or kNoValue.
+  ValueId node_embedding_gradient = kNoValue;
 
   Schedule setup_schedule;
   Schedule evaluation_schedule;

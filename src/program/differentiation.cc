@@ -15,10 +15,11 @@ std::vector<bool> find_trainable_values(Term output, std::span<const Tensor> ten
     const Value& value = (*output.graph)[id];
     is_trainable[id] = value.opcode == Opcode::kTensor
                            ? tensors[value.get_integer(0)].is_trainable
-                           : get_operator(value.opcode).derive_gradient != nullptr &&
-                                 std::ranges::any_of(value.inputs, [&](ValueId input) -> bool {
-                                   return is_trainable[input];
-                                 });
+                           : value.opcode == Opcode::kNodeEmbeddings ||
+                                 (get_operator(value.opcode).derive_gradient != nullptr &&
+                                  std::ranges::any_of(value.inputs, [&](ValueId input) -> bool {
+                                    return is_trainable[input];
+                                  }));
   }
   return is_trainable;
 }
@@ -38,7 +39,7 @@ void accumulate_gradient(const Derivation& derivation, Term& sum) {
 
 std::vector<ValueId> add_gradients(Term output, Term output_gradient, std::span<const Tensor> tensors) {
   const std::vector<bool> is_trainable = find_trainable_values(output, tensors);
-  std::vector<ValueId> tensor_gradients(tensors.size(), kNoValue);
+  std::vector<ValueId> tensor_gradients(tensors.size() + 1, kNoValue);
   std::vector<Term> gradients(output.id + 1);
   gradients[output.id] = is_trainable[output.id] ? output_gradient : Term();
   for (ValueId id = output.id + 1; id-- > 0;) {
@@ -48,6 +49,8 @@ std::vector<ValueId> add_gradients(Term output, Term output_gradient, std::span<
     }
     if (result->opcode == Opcode::kTensor) {
       tensor_gradients[result->get_integer(0)] = gradients[id].id;
+    } else if (result->opcode == Opcode::kNodeEmbeddings) {
+      tensor_gradients.back() = gradients[id].id;
     }
     for (size_t index = 0; index < result->inputs.size(); ++index) {
       if (const ValueId input = result->inputs[index]; is_trainable[input]) {

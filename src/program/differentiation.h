@@ -8,8 +8,8 @@
 
 namespace halograph::program {
 
-// Returns the gradient of each of `tensors`, given that of `output`. It is kNoValue for a tensor that is not
-// trainable, or that has no differentiable path to `output`.
+// Returns the gradient of each of `tensors` and then that of the node embeddings, given that of `output`. It
+// is kNoValue for one that is not trainable, or that has no differentiable path to `output`.
 std::vector<ValueId> add_gradients(Term output, Term output_gradient, std::span<const Tensor> tensors);
 
 }  // namespace halograph::program

@@ -455,7 +455,7 @@ Executor::Executor(const CompiledProgram& program, PartitionGraph graph, bool ha
   validate_self_loops(program.graph, graph);
   for (const Schedule* schedule : {&program.evaluation_schedule, &program.training_schedule}) {
     if (!rows_by_depth_.empty()) {
-      depths_[schedule] = compute_row_depths(program.graph, *schedule);
+      depths_[schedule] = compute_row_depths(program.graph, *schedule, program.node_embedding_gradient);
     }
   }
   Instance& instance = instances_.front();

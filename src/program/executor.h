@@ -36,6 +36,11 @@ class Executor {
   // may change its owned rows before any pass. A pass overwrites the outputs of the preceding one.
   MatrixView get_rows(const Schedule& schedule, ValueId id, size_t instance_index = 0) const;
 
+  // Of the owned rows.
+  std::span<const InputNodeId> get_input_node_ids() const {
+    return std::span(input_node_ids_).first(owned_rows_.end);
+  }
+
   // An instance has its own copy of every value, so that passes on different inputs can share their
   // collectives. The first one runs the set-up, whose results a later one copies.
   void add_instance();

@@ -124,6 +124,7 @@ constexpr auto
                 {kSeries, "series", Access::kInput, is_node_input, nullptr},
                 {kSeriesMask, "series_mask", Access::kInput, is_node_input, nullptr},
                 {kTimeFeatures, "time_features", Access::kInput, is_global_input, nullptr},
+                {kNodeEmbeddings, "node_embeddings", Access::kInput, is_node_input, nullptr},
                 {kEdgeFeatures, "edge_features", Access::kRowWise, is_edge_input, evaluate_edge_input},
                 {kEdgeWeights, "edge_weights", Access::kRowWise, is_edge_input, evaluate_edge_input},
                 {kConstant, "constant", Access::kRowWise, is_constant, evaluate_constant},
@@ -224,6 +225,8 @@ constexpr auto
                  derive_by_transpose<kBroadcast>},
                 {kSumOuterProducts, "sum_outer_products", Access::kRowSum, is_outer_product_sum,
                  evaluate_outer_products, derive_outer_products},
+                {kSumWindows, "sum_windows", Access::kCollective, is_window_sum, nullptr,
+                 derive_by_transpose<kSumWindows>},
 
                 {kLeakyReluGradient, "leaky_relu_gradient", Access::kRowWise, nullptr, evaluate_elements},
                 {kGeluGradient, "gelu_gradient", Access::kRowWise, nullptr, evaluate_elements},

@@ -29,7 +29,8 @@ struct RowDepths {
 };
 
 // The input kTrainingShares must be 0 outside the targets, and kTaskLossGradient has only their rows.
-RowDepths compute_row_depths(const ValueGraph& graph, const Schedule& schedule);
+// Only the targets' rows of the outputs are needed, but all rows of `unlimited_output`.
+RowDepths compute_row_depths(const ValueGraph& graph, const Schedule& schedule, ValueId unlimited_output);
 
 // By depth, the owned rows and the halo rows within it. Each range includes the previous one, and a depth
 // without an entry selects every row.

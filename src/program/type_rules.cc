@@ -145,6 +145,10 @@ bool is_constant(const ValueGraph& /*graph*/, const Value& value) {
   return (has_counts(value, 0, 1) || has_counts(value, 0, value.width)) && value.domain == Domain::kGlobal;
 }
 
+bool is_window_sum(const ValueGraph& graph, const Value& value) {
+  return value.domain == Domain::kGlobal && is_elementwise<1>(graph, value);
+}
+
 bool is_broadcast(const ValueGraph& graph, const Value& value) {
   return keeps_width(graph, value, 0) && graph[value.inputs[0]].domain == Domain::kGlobal &&
          value.domain != Domain::kGlobal;

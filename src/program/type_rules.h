@@ -35,6 +35,7 @@ bool is_edge_reduction(const ValueGraph& graph, const Value& value);
 bool is_single_loop(const ValueGraph& graph, const Value& value);
 bool is_row_sum(const ValueGraph& graph, const Value& value);
 bool is_outer_product_sum(const ValueGraph& graph, const Value& value);
+bool is_window_sum(const ValueGraph& graph, const Value& value);
 
 // The rule of a compiled value, which may be fused and have halo rows: each operand is either global or has
 // the rows over which the kernel loops, and is as wide as the kernel reads it.

@@ -16,8 +16,9 @@ ValueId ValueGraph::add_value(const Value& value) {
                 kMaxValueCount);
   }
   using enum Opcode;
-  constexpr std::array kPassOpcodes = {kTensor,     kLabels,       kSampleWeights, kTrainingShares,  kSeries,
-                                       kSeriesMask, kTimeFeatures, kDropout,       kTaskLossGradient};
+  constexpr std::array kPassOpcodes = {kTensor,  kLabels,     kSampleWeights,   kTrainingShares,
+                                       kSeries,  kSeriesMask, kTimeFeatures,    kNodeEmbeddings,
+                                       kDropout, kSumWindows, kTaskLossGradient};
   is_static_.push_back(std::ranges::count(kPassOpcodes, value.opcode) == 0 &&
                        std::ranges::all_of(value.inputs, [&](ValueId input) { return is_static(input); }));
   constexpr std::array kPartialFunctions = {kDivide, kExp,      kLog,        kSqrt,

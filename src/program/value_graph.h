@@ -35,6 +35,7 @@ enum class Opcode : uint8_t {
   kSeries,
   kSeriesMask,
   kTimeFeatures,
+  kNodeEmbeddings,
   kEdgeFeatures,
   kEdgeWeights,
   kConstant,
@@ -75,6 +76,7 @@ enum class Opcode : uint8_t {
   kSingleLoop,
   kSumRows,
   kSumOuterProducts,
+  kSumWindows,
   // Only the compiler emits the rest.
   kLeakyReluGradient,
   kGeluGradient,

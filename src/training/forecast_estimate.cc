@@ -65,6 +65,9 @@ void repeat_window_passes(ModelCosts& model) {
 }
 
 double estimate_concurrent_windows(const JobShape& job) {
+  if (has_batch_statistics(job.spec)) {
+    return static_cast<double>(job.spec.config.batch_size);
+  }
   if (!job.spec.series || job.received.all + job.sent.all == 0) {
     return 1;
   }

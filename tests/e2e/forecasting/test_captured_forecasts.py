@@ -5,6 +5,7 @@ from dataclasses import replace
 import halograph
 import numpy as np
 import pytest
+import safetensors.torch
 import torch
 from e2e_support.series import Windows, compute_errors, make_sensor_graph
 from torch_geometric.data import Data
@@ -101,34 +102,73 @@ class NormalizedNetwork(torch.nn.Module):
         return self.head(self.norm(self.projection(series.flatten(1))).relu())
 
 
-def test_batch_normalization_needs_batches_of_one_window(shared_cluster, tmp_path):
-    graph = make_sensor_graph(sensor_count=40)
-    example = Data(edge_index=torch.tensor(graph.edge_index), series=torch.randn(40, WINDOW, 1), num_nodes=40)
-    model = halograph.export_model(NormalizedNetwork(torch.nn.BatchNorm1d), example, tmp_path / "model")
-    dataset = graph.prepare_dataset(tmp_path)
-    flags = ("--model", model, "--steps=2")
+class NormalizedGraphNetwork(torch.nn.Module):
+    """Takes one window, or several with a leading batch axis."""
 
-    refusal = shared_cluster.run_command("submit", dataset, "--workers", 1, *flags, exit_status=1)
-    job_id = shared_cluster.submit_job(dataset, 1, *flags, "--batch-size=1")
+    def __init__(self):
+        super().__init__()
+        self.time_norm = torch.nn.BatchNorm1d(4)
+        self.projection = torch.nn.Linear(WINDOW * CHANNEL_COUNT + 4, 6, bias=False)
+        self.layers = torch.nn.ModuleList(GCNConv(6, 6, bias=False) for _ in range(3))
+        self.norms = torch.nn.ModuleList(
+            [
+                torch.nn.BatchNorm1d(6),
+                torch.nn.InstanceNorm1d(6, affine=True),
+                torch.nn.BatchNorm1d(6, momentum=0.5),
+            ]
+        )
+        self.head = torch.nn.Linear(6, HORIZON * CHANNEL_COUNT)
 
-    assert "replace its batch normalization with LayerNorm" in refusal.stderr
-    assert np.isfinite(shared_cluster.finish_job(job_id, tmp_path / "run").read_summary()["test_mae"])
+    def forward(self, edge_index, series, time_features):
+        is_batch = series.dim() == 4
+        series, time_features = (tensor if is_batch else tensor[None] for tensor in (series, time_features))
+        times = self.time_norm(time_features.mT)[:, None, :, -1].expand(-1, series.shape[1], -1)
+        hidden = self.projection(torch.cat([series.flatten(2), times], dim=2))
+        for layer, norm in zip(self.layers, self.norms, strict=True):
+            hidden = hidden + norm(layer(hidden, edge_index).mT).mT.tanh()
+        return self.head(hidden if is_batch else hidden[0])
 
 
 @pytest.mark.parametrize(
-    "make_norm",
-    [
-        torch.nn.LayerNorm,
-        pytest.param(
-            torch.nn.BatchNorm1d,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="docs/known-issues.md: statistics cannot span the windows of a step",
-            ),
-        ),
-    ],
+    ("worker_count", "batch_size", "flags"),
+    [(3, 3, ()), (1, 37, ()), (2, 5, ("--blocks=5", "--recompute-activations=on"))],
 )
+def test_batch_normalization_has_the_statistics_of_the_whole_batch(
+    worker_count, batch_size, flags, shared_cluster, tmp_path
+):
+    torch.manual_seed(batch_size)
+    module = NormalizedGraphNetwork()
+    model = halograph.export_model(module, make_window_data(20), tmp_path / "model")
+    flags += ("--model", model, "--time-features=day,week", "--batch-size", batch_size, "--steps=8")
+
+    job_id = shared_cluster.submit_job(
+        GRAPH.prepare_dataset(tmp_path), worker_count, *flags, "--learning-rate=0.01"
+    )
+    run = shared_cluster.finish_job(job_id, tmp_path / "run")
+
+    optimizer, losses = torch.optim.Adam(module.parameters(), 0.01), []
+    for step in range(8):
+        batch = [make_window_data(time) for time in WINDOWS.select_batch(0, step, batch_size)]
+        series, time_features, targets = (
+            torch.stack([data[name] for data in batch]) for name in ("series", "time_features", "y")
+        )
+        is_observed = ~targets.isnan()
+        loss = (
+            (module(batch[0].edge_index, series, time_features)[is_observed] - targets[is_observed])
+            .abs()
+            .mean()
+        )
+        optimizer.zero_grad()
+        loss.backward()
+        optimizer.step()
+        losses.append(loss.item())
+    assert run.read_losses() == pytest.approx(losses, rel=1e-5)
+    state = safetensors.torch.load_file(tmp_path / "run/model.safetensors")
+    for key, expected in module.named_buffers():
+        torch.testing.assert_close(state[key], expected.float(), rtol=1e-4, atol=1e-5)
+
+
+@pytest.mark.parametrize("make_norm", [torch.nn.LayerNorm, torch.nn.BatchNorm1d])
 def test_normalized_model_has_the_error_of_a_pytorch_batch(make_norm, shared_cluster, tmp_path):
     """All sensors follow one daily wave, so the mean of a window differs from that of a batch."""
     random = np.random.default_rng(0)

@@ -40,6 +40,7 @@ ROW_FUNCTIONS: dict[str, Callable[..., Tensor]] = {
     "concatenate": lambda *parts: torch.cat(parts, dim=1),
     "linear": lambda rows, weight: functional.linear(rows, weight.reshape(-1, rows.shape[1])),
     "sum_rows": lambda rows: rows.sum(dim=0, keepdim=True),
+    "sum_windows": lambda rows: rows,  # The batch has one window.
     "sum_outer_products": lambda left, right: (left.t() @ right).reshape(1, -1),
 }
 # The attribute of `Data` that each input operator reads.

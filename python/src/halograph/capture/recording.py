@@ -174,6 +174,7 @@ class Recorder:
     def _trace_module(self, mode: str) -> None:
         self._subject.set_mode(mode == "training")
         inputs = self._bind_inputs()
+        self._context.is_window_of_batch = mode == "training" and "series" in inputs
         targets = [inputs.pop(name) for name in ("y", "sample_weight") if name in inputs]
         arguments = select_arguments(self._module, inputs, self._graph.other_names)
         with self._function_mode, self._tracer:

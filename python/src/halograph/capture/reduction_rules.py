@@ -180,6 +180,15 @@ def apply_layer_norm(
     return apply_affine_map(call, normalized, weight, bias), None, None
 
 
+def sum_batch(call: Call, operand: Operand) -> Operand:
+    """Sums one window's statistic over the windows of a forecast's batch."""
+    if not call.context.spans_batch:
+        return operand
+    if isinstance(operand, Symbol) and operand.row_axis is not None:
+        raise UnsupportedOperationError("its channels are nodes or edges")
+    return call.context.apply_operator("sum_windows", operand)
+
+
 @register_rule("native_batch_norm")
 def apply_batch_norm(call: Call, symbol: Symbol, *arguments: Any) -> tuple[Symbol, None, None]:
     apply = call.context.apply_operator
@@ -191,9 +200,14 @@ def apply_batch_norm(call: Call, symbol: Symbol, *arguments: Any) -> tuple[Symbo
     mean, variance = running_mean, running_variance
     if is_training:
         axes = [axis for axis in range(symbol.rank) if axis != 1]
-        mean = compute_mean(call, symbol, axes, keeps_axes=True)
-        variance = compute_variance(call, symbol, axes, correction=0, keepdim=True)
-        sample_variance = compute_variance(call, symbol, axes, keepdim=True)
+        count = sum_batch(call, count_elements(call, symbol, axes))
+        mean = apply("divide", sum_batch(call, compute_sum(call, symbol, axes, keeps_axes=True)), count)
+        centered = apply("subtract", symbol, mean)
+        squares = sum_batch(
+            call, compute_sum(call, apply("multiply", centered, centered), axes, keeps_axes=True)
+        )
+        variance = apply("divide", squares, count)
+        sample_variance = apply("divide", squares, apply("subtract", count, 1))
         for running, current in [(running_mean, mean), (running_variance, sample_variance)]:
             if running is not None:
                 average = apply(
@@ -201,7 +215,7 @@ def apply_batch_norm(call: Call, symbol: Symbol, *arguments: Any) -> tuple[Symbo
                 )
                 if symbol.row_axis is not None and "node" not in symbol.domains:
                     # PyTorch keeps the statistics if there are no such edges.
-                    average = apply("select", count_elements(call, symbol, axes), average, running)
+                    average = apply("select", count, average, running)
                 running.references.copy_(average.references)
     normalized = standardize_elements(call, symbol, mean, variance, epsilon)
     return apply_affine_map(call, normalized, weight, bias), None, None

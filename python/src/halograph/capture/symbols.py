@@ -129,6 +129,10 @@ class SymbolicContext:
         self.node_maps: set[int] = set()
         # While a loss is traced, the value that is 0 for the nodes without labels, which are not checked.
         self.checked_nodes: int | None = None
+        # Whether the traced pass is one window of a forecast's batch, and whether the current operator's
+        # statistics span that batch.
+        self.is_window_of_batch = False
+        self.spans_batch = False
         self._domains_by_size: dict[float, tuple[str, ...]] = {}
         for domains in [*((domain,) for domain in row_counts), ("edge", "node"), ("non_loop", "node")]:
             self.register_domains(domains)

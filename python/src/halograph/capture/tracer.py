@@ -248,6 +248,14 @@ class FunctionMode(TorchFunctionMode):
         if func is functional.one_hot and (class_count := [*args[1:], *kwargs.values(), -1][0]) > 0:
             index = self._tracer.check_index(args[0], class_count)
             return (index.unsqueeze(-1) == torch.arange(class_count)).long()
+        if func in (functional.batch_norm, torch.batch_norm):
+            # An instance normalization has the same ATen operator, but the statistics of one window.
+            context = self._tracer.context
+            context.spans_batch = context.is_window_of_batch
+            try:
+                return func(*args, **kwargs)
+            finally:
+                context.spans_batch = False
         is_conversion = func in (Tensor.numpy, Tensor.tolist, Tensor.__array__)
         if func == TENSOR_PROPERTIES["data"].__set__ or (
             is_conversion and not self._tracer.is_constant(args[0])
