@@ -77,6 +77,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [edge-features](edge-features.md) | Edge features lie beside the weights in `edges.bin`, and GAT learns from them better than GINE. | Current |
 | [pair-targets](pair-targets.md) | A decoder scores node pairs from fresh embeddings, with sampled negatives. | Current |
 | [forecasting](forecasting.md) | A series is stored in blocks with seeded hashes, and a program runs once per window, on the rows that the sensors need. | Current |
+| [node-embeddings](node-embeddings.md) | Trained columns per node stay with their blocks, have pieces of their own, and reach any block map through a directory. | Current |
 | [standardization](standardization.md) | Datasets keep raw values, and jobs standardize only badly scaled columns. | Current, except for the pooling, which [outliers](outliers.md) restricts |
 | [outliers](outliers.md) | The standardization omits and clips outliers, and pools only columns of similar scales. | Current |
 | [whitened-optimizer](whitened-optimizer.md) | An optional optimizer applies momentum in the coordinates that whiten each layer's input. | Current |

@@ -47,6 +47,18 @@ The errors of each step of the horizon were first part of every final record. A 
 
 Setting the staleness of a forecasting job to 0 once the dataset is known made a repeated `train` command differ from its own run, which is compared before the input is read. No test of forecasting resumed that way. The property test over all kinds of jobs now does.
 
+## Batch normalization
+
+The first version normalized each window by its own statistics. If all sensors rise and fall together, that removes their common level in training but not in evaluations, and the test error was 3.4 times PyTorch's. It was then refused for a batch of over one window.
+
+| Option | Result |
+|---|---|
+| Make every sum over the nodes span the batch | Wrong for instance and graph normalization and for linear attention, which PyTorch computes per sample |
+| Repeat each window's pass up to each sum, with the memory of one window | Not built. Graph WaveNet has 8 layers with two sums in each direction, so a step would take about 16 times as long |
+| **An operator for the sum over the windows, which then all run together** | The memory of a batch, as in PyTorch, and no further round |
+
+An instance normalization reaches the tracer as the same ATen operator, so the capture looks at the Python function. Evaluations never have the operator: a later window's readings would reach an earlier forecast.
+
 ## Accuracy
 
 `bench/models/forecast_accuracy.py` on Los-loop (Zhao et al., arXiv 1811.05320), with unweighted edges, batches of 16 and 2,000 steps. Each figure is the mean of three seeds, at the best validation step unless stated. The PyTorch figures are from an earlier, separate implementation of the captured model, with its own seeds.

@@ -4,7 +4,7 @@ Usage: PYTHONPATH=python/src python -m bench.models.forecast_accuracy SPEEDS.npz
 
 The file has `speed` [time, node] at five-minute steps from midnight, and `edge_index`, as for Los-loop.
 The model is a linear layer of width 32, two residual GraphSAGE layers and a linear head. Each job is scored
-at its best validation step. One-hot features give each node an embedding, which suits only a small graph.
+at its best validation step.
 """
 
 import argparse
@@ -31,8 +31,8 @@ JOBS: dict[str, dict[str, Any]] = {
     "no-edges": {"has_edges": False},
     "window": {},
     "time-of-day": {"time_features": "day"},
-    "embeddings": {"time_features": "day", "has_embeddings": True},
-    "missing": {"time_features": "day", "has_embeddings": True, "missing_share": 0.25},
+    "embeddings": {"time_features": "day", "node_embeddings": EMBEDDING_WIDTH},
+    "missing": {"time_features": "day", "node_embeddings": EMBEDDING_WIDTH, "missing_share": 0.25},
     "horizon-3": {"time_features": "day", "horizon": 3},
     "noise": {"is_noise": True, "loss": "mse"},
 }
@@ -44,10 +44,7 @@ class WindowNetwork(torch.nn.Module):
     def __init__(self, example: Data, horizon: int) -> None:
         super().__init__()
         input_count = WINDOW * (2 if "series_mask" in example else 1) + 2 * ("time_features" in example)
-        if "x" in example:
-            self.embeddings = torch.nn.Linear(example.num_features, EMBEDDING_WIDTH, bias=False)
-            torch.nn.init.normal_(self.embeddings.weight, std=0.1)
-            input_count += EMBEDDING_WIDTH
+        input_count += EMBEDDING_WIDTH * ("node_embeddings" in example)
         self.projection = torch.nn.Linear(input_count, WIDTH)
         self.layers = torch.nn.ModuleList(SAGEConv(WIDTH, WIDTH) for _ in range(2))
         self.head = torch.nn.Linear(WIDTH, horizon)
@@ -56,7 +53,7 @@ class WindowNetwork(torch.nn.Module):
         self,
         series: Tensor,
         edge_index: Tensor,
-        x: Tensor | None = None,
+        node_embeddings: Tensor | None = None,
         series_mask: Tensor | None = None,
         time_features: Tensor | None = None,
     ) -> Tensor:
@@ -65,8 +62,8 @@ class WindowNetwork(torch.nn.Module):
             inputs.append(series_mask.flatten(1))
         if time_features is not None:
             inputs.append(time_features[-1].expand(len(series), -1))
-        if x is not None:
-            inputs.append(self.embeddings(x))
+        if node_embeddings is not None:
+            inputs.append(node_embeddings)
         hidden = self.projection(torch.cat(inputs, dim=1)).relu()
         for layer in self.layers:
             hidden = hidden + layer(hidden, edge_index).relu()
@@ -80,12 +77,10 @@ def run_job(options: argparse.Namespace, name: str, seed: int, directory: Path) 
     if settings.pop("is_noise", False):
         speeds = np.random.default_rng(seed).normal(50, 10, speeds.shape)
     is_missing = np.random.default_rng(0).random(speeds.shape) < settings.pop("missing_share", 0)
-    features = np.eye(speeds.shape[1], dtype=np.float32) if settings.pop("has_embeddings", False) else None
     edges = arrays["edge_index"][:, : None if settings.pop("has_edges", True) else 0]
     dataset = halograph.prepare_arrays(
         directory / "dataset",
         edge_index=edges,
-        features=features,
         series=np.where(is_missing, np.nan, speeds),
         timestamps=300 * np.arange(len(speeds)),
         quiet=True,
@@ -97,7 +92,8 @@ def run_job(options: argparse.Namespace, name: str, seed: int, directory: Path) 
         )
         example.time_features = torch.randn(WINDOW, 2) if "time_features" in settings else None
         example.series_mask = torch.ones_like(example.series) if is_missing.any() else None
-        example.x = None if features is None else torch.as_tensor(features)
+        if "node_embeddings" in settings:
+            example.node_embeddings = torch.zeros(speeds.shape[1], EMBEDDING_WIDTH)
         module = WindowNetwork(example, settings["horizon"])
         settings["model"] = halograph.export_model(module, example, directory / "model")
     else:
@@ -126,7 +122,7 @@ def main() -> None:
     parser.add_argument("path", type=Path)
     parser.add_argument("--seeds", type=int, default=3)
     parser.add_argument("--workers", type=int, default=1)
-    parser.add_argument("--exchange", default="exact")
+    parser.add_argument("--exchange", default="auto")
     parser.add_argument("--jobs", nargs="+", choices=JOBS, default=list(JOBS))
     parser.add_argument(
         "--captured", action="store_true", help="capture the model instead of using the built-in one"

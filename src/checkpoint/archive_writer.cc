@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <nlohmann/json.hpp>
 
 #include "checkpoint/archive_marker.h"
 #include "checkpoint/cache_segments.h"
@@ -24,8 +25,10 @@ Step parse_entry_step(std::string_view entry_name) {
   return step;
 }
 
-bool lists_all_pieces(const proto::Manifest& manifest, uint32_t block_count, CheckpointKind kind) {
-  size_t expected_count = 1 + size_t{block_count} * static_cast<size_t>(kind) +
+bool lists_all_pieces(const proto::Manifest& manifest, uint32_t block_count, CheckpointKind kind,
+                      bool has_node_embeddings) {
+  size_t expected_count = 1 +
+                          size_t{block_count} * (static_cast<size_t>(kind) + (has_node_embeddings ? 1 : 0)) +
                           std::ranges::count_if(manifest.pieces(), is_history_piece);
   for (BlockId block = 0; block < block_count && kind != CheckpointKind::kModelOnly; ++block) {
     const size_t segment_count = find_cache_pieces(manifest, block).size();
@@ -143,7 +146,10 @@ std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, Checkpoin
       *listing.add_pieces() = *piece;
     }
   }
-  if (!lists_all_pieces(listing, block_count, kind)) {
+  const nlohmann::json config =
+      nlohmann::json::parse(job_manifest_.config_json(), nullptr, /*allow_exceptions=*/false);
+  const bool has_node_embeddings = config.is_object() && config.value("node_embeddings", 0) > 0;
+  if (!lists_all_pieces(listing, block_count, kind, has_node_embeddings)) {
     return std::nullopt;
   }
   proto::Manifest manifest = job_manifest_;
@@ -154,7 +160,8 @@ std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, Checkpoin
       *manifest.add_pieces() = std::move(piece);
     }
   }
-  return lists_all_pieces(manifest, block_count, kind) ? std::optional(manifest) : std::nullopt;
+  return lists_all_pieces(manifest, block_count, kind, has_node_embeddings) ? std::optional(manifest)
+                                                                            : std::nullopt;
 }
 
 bool ArchiveWriter::publish_if_complete(Step step, CheckpointKind kind, Step saved_step) {

@@ -8,6 +8,7 @@
 namespace halograph {
 namespace {
 
+constexpr std::string_view kEmbeddingsPrefix = "embeddings-";
 constexpr std::string_view kMagic = "HALOPIEC";
 constexpr size_t kChecksumDigitCount = 32;
 constexpr size_t kMaxIdentifierLength = 100;
@@ -87,12 +88,30 @@ std::string get_cache_piece_name(PartitionId partition) { return fmt::format("ca
 
 std::string get_results_piece_name(PartitionId partition) { return fmt::format("results-{}", partition); }
 
+std::string get_embeddings_piece_name(uint32_t index) {
+  return fmt::format("{}{}", kEmbeddingsPrefix, index);
+}
+
+std::optional<uint32_t> find_embeddings_index(const proto::Piece& piece) {
+  const std::string& name = piece.name();
+  if (!name.starts_with(kEmbeddingsPrefix)) {
+    return std::nullopt;
+  }
+  uint32_t index = 0;
+  std::from_chars(name.data() + kEmbeddingsPrefix.size(), name.data() + name.size(), index);
+  return index;
+}
+
+bool is_parameter_piece(const proto::Piece& piece) {
+  return piece.name() == kModelPieceName || is_embeddings_piece(piece);
+}
+
 std::string get_history_piece_name(Step first_step) { return fmt::format("history-{}", first_step); }
 
 bool is_history_piece_name(std::string_view name) { return name.starts_with("history-"); }
 
 bool is_restorable_piece(const proto::Piece& piece) {
-  return piece.name() == kModelPieceName || is_cache_piece(piece) || is_history_piece(piece);
+  return is_parameter_piece(piece) || is_cache_piece(piece) || is_history_piece(piece);
 }
 
 bool is_cache_piece(const proto::Piece& piece) { return piece.name().starts_with("cache-"); }

@@ -28,6 +28,14 @@ constexpr std::string_view kManifestPieceName = "manifest";
 std::string get_cache_piece_name(PartitionId partition);
 std::string get_results_piece_name(PartitionId partition);
 
+// The payload is a NodeEmbeddingTable. `index` is its block or, in an upload, any number.
+std::string get_embeddings_piece_name(uint32_t index);
+// That index, or nothing for another piece.
+std::optional<uint32_t> find_embeddings_index(const proto::Piece& piece);
+inline bool is_embeddings_piece(const proto::Piece& piece) {
+  return find_embeddings_index(piece).has_value();
+}
+
 // The payload is the records of a HistorySegment. Unlike other pieces, it is part of every later checkpoint.
 std::string get_history_piece_name(Step first_step);
 bool is_history_piece_name(std::string_view name);
@@ -36,6 +44,12 @@ inline bool is_history_piece(const proto::Piece& piece) { return is_history_piec
 // Whether a job needs the piece to continue from its checkpoint: any but the results.
 bool is_restorable_piece(const proto::Piece& piece);
 bool is_cache_piece(const proto::Piece& piece);
+// Whether no job can continue from its checkpoint without it: the model, and the node embeddings.
+bool is_parameter_piece(const proto::Piece& piece);
+// Whether it follows from those and the dataset: a cache, or results.
+inline bool is_recomputable_piece(const proto::Piece& piece) {
+  return !is_parameter_piece(piece) && !is_history_piece(piece);
+}
 
 // Whether both describe the same file. The replica lists may differ.
 bool is_same_piece(const proto::Piece& left, const proto::Piece& right);

@@ -129,6 +129,10 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"edge_weights", &Config::edge_weights, "Use the dataset's edge weights, if it has any"},
       {"edge_features", &Config::edge_features,
        "Use the dataset's edge features, if it has any and the layers or the decoder can"},
+      make_zero_automatic(
+          {"node_embeddings", &Config::node_embeddings,
+           "Trained columns per node, after its features; auto is 0, or those that a captured model reads", 0,
+           4096}),
       {"decoder",
        &Config::decoder,
        "How the scores of a node pair follow from its endpoints' embeddings",

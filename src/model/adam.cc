@@ -40,7 +40,7 @@ class Adam final : public Optimizer {
         static_cast<float>(std::sqrt(get_bias_correction(config_.beta2, state.step_count)));
     const auto second_decay = static_cast<float>(config_.beta2);
     const auto second_rate = static_cast<float>(1 - config_.beta2);
-    const float clipping_scale = get_clipping_scale(config_, gradient);
+    const float clipping_scale = get_clipping_scale(config_, gradient, sums.statistics);
     const bool is_decoupled = config_.optimizer == "adamw";
     const auto penalty = static_cast<float>(is_decoupled ? 0 : config_.weight_decay);
     const auto weight_scale = static_cast<float>(is_decoupled ? 1 - learning_rate * config_.weight_decay : 1);

@@ -61,10 +61,10 @@ const Architecture& get_architecture(const ModelSpec& spec) {
 
 void validate_architecture(const ModelSpec& spec) {
   if (spec.config.precision == "mixed" && !uses_subgraphs(spec)) {
-    throw_error(
-        ErrorCode::kInvalidArgument,
-        "precision mixed supports only the built-in sage, gcn and gin, without pre_norm or a forecast; "
-        "pass --precision auto");
+    throw_error(ErrorCode::kInvalidArgument,
+                "precision mixed supports only the built-in sage, gcn and gin, without pre_norm, "
+                "node_embeddings or a forecast; "
+                "pass --precision auto");
   }
   if (is_captured(spec.config)) {
     return validate_program_spec(spec);

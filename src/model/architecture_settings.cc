@@ -71,6 +71,9 @@ json describe_architecture(const ModelSpec& spec) {
   if (spec.pairs) {
     architecture["decoder"] = spec.config.decoder;
   }
+  if (spec.config.node_embeddings > 0) {
+    architecture["node_embeddings"] = spec.config.node_embeddings;
+  }
   if (spec.series) {
     architecture.update({{"window", spec.config.window},
                          {"horizon", spec.config.horizon},
@@ -81,7 +84,8 @@ json describe_architecture(const ModelSpec& spec) {
 
 bool is_architecture_setting(std::string_view name) {
   static const json settings = describe_architecture({});
-  return settings.contains(name) || name == "program" || name == "decoder" || is_window_setting(name);
+  return settings.contains(name) || name == "program" || name == "decoder" || name == "node_embeddings" ||
+         is_window_setting(name);
 }
 
 bool is_window_setting(std::string_view name) {

@@ -9,6 +9,7 @@
 #include "model/forecast_metrics.h"
 #include "model/forecast_spec.h"
 #include "model/loss_function.h"
+#include "model/node_embedding_input.h"
 #include "model/target_distances.h"
 #include "model/window_loader.h"
 
@@ -115,9 +116,13 @@ class ForecastModel final : public Model {
 
   const RowMasks& get_loss_masks() const override { return runner_.get_loss_masks(); }
 
+  NodeEmbeddingInput* get_node_embedding_input() override {
+    return spec_.config.node_embeddings > 0 ? &node_embeddings_ : nullptr;
+  }
+
   // The passes add up the losses of the observed targets, whose number is known only after the last one.
   double compute_gradient(std::span<const float> weights, Step step, const Boundary& boundary,
-                          std::span<float> gradient, std::span<float> /*statistics*/) override {
+                          std::span<float> gradient, std::span<float> statistics) override {
     check_invariant(boundary.stale == nullptr, "a forecasting job has no cached rows");
     const std::vector<int64_t> batch = select_training_windows(spec_, step);
     next_step_ = step + 1;
@@ -133,6 +138,9 @@ class ForecastModel final : public Model {
         dropout_seeds.push_back(hash_keys(spec_.config.seed, step, index));
       }
       run_training_passes(dropout_seeds, boundary, total, gradient);
+      for (size_t index = 0; index < loaders_.size() && spec_.config.node_embeddings > 0; ++index) {
+        node_embeddings_.add_gradient(index, /*is_first=*/first_index + index == 0);
+      }
     }
     boundary.fresh.sum_over_partitions({&total.target_count, 1});
     const double target_count = std::max(total.target_count, 1.0);
@@ -143,6 +151,9 @@ class ForecastModel final : public Model {
         value = static_cast<float>(value / divisor);
       }
     });
+    if (spec_.config.node_embeddings > 0) {
+      statistics[0] = static_cast<float>(node_embeddings_.divide_gradient(target_count));
+    }
     return total.loss / target_count;
   }
 
@@ -342,6 +353,7 @@ class ForecastModel final : public Model {
   SensorRows sensor_rows_;
   ProgramRunner runner_;
   TileScheduler& scheduler_;
+  NodeEmbeddingInput node_embeddings_{spec_, runner_};
   std::vector<WindowLoader> loaders_;  // by instance of the runner
   Step next_step_ = 0;                 // a hint for the reader only
 };

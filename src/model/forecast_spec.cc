@@ -223,7 +223,7 @@ uint32_t count_window_values(const ModelSpec& spec) {
 uint32_t count_time_features(const JobConfig& config) { return 2 * parse_cycles(config).size(); }
 
 uint32_t count_model_inputs(const ModelSpec& spec) {
-  return spec.feature_count +
+  return spec.feature_count + spec.config.node_embeddings +
          (spec.series ? 2 * count_window_values(spec) + count_time_features(spec.config) : 0);
 }
 

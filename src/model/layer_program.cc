@@ -20,16 +20,15 @@ Term activate_rows(const LayerBuilder& builder, Term rows, LayerBuilder::Mask ma
 
 // See count_model_inputs.
 Term build_input(const ModelSpec& spec, program::ValueGraph& graph) {
-  const program::Value features = {Opcode::kFeatures, Domain::kNode, spec.feature_count};
-  if (!spec.series) {
-    return add_term(graph, features);
-  }
   program::Value input = {Opcode::kConcatenate, Domain::kNode, count_model_inputs(spec)};
-  if (spec.feature_count > 0) {
-    input.inputs.push_back(graph.add_value(features));
-  }
-  for (const Opcode opcode : {Opcode::kSeries, Opcode::kSeriesMask}) {
-    input.inputs.push_back(graph.add_value({opcode, Domain::kNode, count_window_values(spec)}));
+  for (const auto& [opcode, width] :
+       {std::pair(Opcode::kFeatures, spec.feature_count),
+        std::pair(Opcode::kNodeEmbeddings, static_cast<uint32_t>(spec.config.node_embeddings)),
+        std::pair(Opcode::kSeries, count_window_values(spec)),
+        std::pair(Opcode::kSeriesMask, count_window_values(spec))}) {
+    if (width > 0) {
+      input.inputs.push_back(graph.add_value({opcode, Domain::kNode, width}));
+    }
   }
   if (const uint32_t width = count_time_features(spec.config); width > 0) {
     const auto step_count = static_cast<uint32_t>(spec.config.window);
@@ -37,7 +36,7 @@ Term build_input(const ModelSpec& spec, program::ValueGraph& graph) {
     const Term last_step = make_view(all_steps, {1.0 * (step_count - 1) * width, 1.0 * width, 1});
     input.inputs.push_back(change_domain(Opcode::kBroadcast, last_step, Domain::kNode).id);
   }
-  return add_term(graph, input);
+  return input.inputs.size() == 1 ? Term{&graph, input.inputs[0]} : add_term(graph, input);
 }
 
 program::Outputs build_outputs(const ModelSpec& spec, bool is_training, program::Program& program) {
@@ -76,7 +75,7 @@ bool needs_layer_program(const JobConfig& config) {
     return false;
   }
   const Architecture& architecture = get_architecture({config});
-  return config.pre_norm || config.window > 0 ||
+  return config.pre_norm || config.window > 0 || config.node_embeddings > 0 ||
          (architecture.make_factory == nullptr && architecture.make_matrix == nullptr);
 }
 

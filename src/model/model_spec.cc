@@ -5,6 +5,7 @@
 
 #include "common/checksum.h"
 #include "common/error.h"
+#include "common/exchange_scheme.h"
 #include "common/random.h"
 #include "model/architecture.h"
 #include "model/class_weights.h"
@@ -64,10 +65,18 @@ void validate_model_spec(const ModelSpec& spec) {
   }
   if (spec.program && is_whitened(config)) {
     throw_error(ErrorCode::kInvalidArgument, "optimizer whitened does not support {}; use adam or adamw",
-                is_captured(config) ? "a captured model"
-                : spec.series       ? "forecasting"
-                : config.pre_norm   ? "pre_norm"
-                                    : "model " + config.model);
+                is_captured(config)          ? "a captured model"
+                : spec.series                ? "forecasting"
+                : config.node_embeddings > 0 ? "node_embeddings"
+                : config.pre_norm            ? "pre_norm"
+                                             : "model " + config.model);
+  }
+  // Their first layer's cached rows would be parameters of earlier steps.
+  if (config.node_embeddings > 0 && find_implied_exchange_scheme(config) == ExchangeScheme::kBackground) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "exchange={} with guard={} and correction={} refreshes cached rows in the background, which "
+                "node_embeddings do not support; set exchange to exact or corrected",
+                config.exchange, config.guard ? "on" : "off", config.correction ? "on" : "off");
   }
   validate_pair_spec(spec);
   validate_series_spec(spec);

@@ -7,6 +7,7 @@
 #include "model/exchange_point.h"
 #include "model/forecast_model.h"
 #include "model/metric_sums.h"
+#include "model/node_embedding_input.h"
 #include "model/node_evaluation.h"
 #include "model/pair_decoder.h"
 #include "model/program_runner.h"
@@ -46,8 +47,12 @@ class ProgramModel final : public Model {
 
   const RowMasks& get_loss_masks() const override { return runner_.get_loss_masks(); }
 
+  NodeEmbeddingInput* get_node_embedding_input() override {
+    return spec_.config.node_embeddings > 0 ? &node_embeddings_ : nullptr;
+  }
+
   double compute_gradient(std::span<const float> weights, Step step, const Boundary& boundary,
-                          std::span<float> gradient, std::span<float> /*statistics*/) override {
+                          std::span<float> gradient, std::span<float> statistics) override {
     const program::Schedule& schedule = program_.training_schedule;
     double loss = 0;
     runner_.load_weights(weights);
@@ -63,6 +68,10 @@ class ProgramModel final : public Model {
     runner_.visit_gradients([&](size_t offset, std::span<const float> values, bool /*is_update*/) {
       std::ranges::copy(values, &gradient[offset]);
     });
+    if (spec_.config.node_embeddings > 0) {
+      node_embeddings_.add_gradient(/*instance_index=*/0, /*is_first=*/true);
+      statistics[0] = static_cast<float>(node_embeddings_.divide_gradient(1));
+    }
     if (program_.training.losses != kNoValue) {
       const MatrixView losses = runner_.get_output(schedule, program_.training.losses);
       for (const LocalRowId row : training_rows_) {
@@ -194,6 +203,7 @@ class ProgramModel final : public Model {
   double training_weight_ = 0;  // their sum over the training nodes of all partitions
   ProgramRunner runner_;
   TileScheduler& scheduler_;
+  NodeEmbeddingInput node_embeddings_{spec_, runner_};
   // One of the two is null.
   std::unique_ptr<PairDecoder> decoder_;
   std::unique_ptr<Loss> loss_;

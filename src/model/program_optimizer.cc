@@ -2,10 +2,23 @@
 
 #include <algorithm>
 
+#include "model/update_scales.h"
 #include "program/compiler.h"
 
 namespace halograph {
 namespace {
+
+std::vector<float> select_trained_gradient(const program::CompiledProgram& program,
+                                           std::span<const TensorLayout> layouts,
+                                           std::span<const float> reduced_gradient) {
+  std::vector<float> gradient(reduced_gradient.begin(), reduced_gradient.end());
+  for (size_t index = 0; index < layouts.size(); ++index) {
+    if (program.gradients[index] == program::kNoValue) {
+      std::fill_n(&gradient[layouts[index].offset], layouts[index].element_count, 0);
+    }
+  }
+  return gradient;
+}
 
 class ProgramOptimizer final : public Optimizer {
  public:
@@ -14,14 +27,13 @@ class ProgramOptimizer final : public Optimizer {
 
   OptimizerTraits get_traits() const override { return optimizer_->get_traits(); }
 
+  size_t get_statistic_count(Step /*step*/) const override {
+    return program_->node_embedding_gradient != program::kNoValue ? 1 : 0;
+  }
+
   void apply_update(const ReducedSums& sums, OptimizerState& state, std::span<float> weights) const override {
     const std::vector<float> previous_weights(weights.begin(), weights.end());
-    std::vector<float> gradient(sums.gradient.begin(), sums.gradient.end());
-    for (size_t index = 0; index < layouts_.size(); ++index) {
-      if (program_->gradients[index] == program::kNoValue) {
-        std::fill_n(&gradient[layouts_[index].offset], layouts_[index].element_count, 0);
-      }
-    }
+    const std::vector<float> gradient = select_trained_gradient(*program_, layouts_, sums.gradient);
     optimizer_->apply_update({gradient, sums.statistics, sums.loss}, state, weights);
     for (size_t index = 0; index < layouts_.size(); ++index) {
       if (const program::Tensor& tensor = program_->tensors[index];
@@ -51,6 +63,12 @@ class ProgramOptimizer final : public Optimizer {
 };
 
 }  // namespace
+
+float get_program_clipping_scale(const ModelSpec& spec, const ReducedSums& sums) {
+  return get_clipping_scale(spec.config,
+                            select_trained_gradient(*spec.program, get_encoder_layouts(spec), sums.gradient),
+                            sums.statistics);
+}
 
 std::unique_ptr<Optimizer> make_program_optimizer(const ModelSpec& spec,
                                                   std::unique_ptr<Optimizer> optimizer) {

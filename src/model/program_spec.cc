@@ -51,7 +51,24 @@ void derive_settings(ModelSpec& spec) {
     config.layers = std::ssize(widths) + 1;
     config.hidden = std::ranges::max(widths);
   }
+  if (config.node_embeddings == 0) {
+    config.node_embeddings = spec.program->get_input_width(Opcode::kNodeEmbeddings);
+  }
   config.edge_weights = spec.program->get_input_width(Opcode::kEdgeWeights) > 0;
+}
+
+void validate_node_embedding_input(const ModelSpec& spec) {
+  const int64_t width = spec.program->get_input_width(Opcode::kNodeEmbeddings);
+  if (width != spec.config.node_embeddings || width > get_setting_maximum("node_embeddings")) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "node_embeddings is {}, and the captured model reads {} columns of node_embeddings, expected "
+                "the same number of at most {}; "
+                "export it with example_data.node_embeddings of that width, as a parameter of forward",
+                spec.config.node_embeddings, width, get_setting_maximum("node_embeddings"));
+  }
+  if (width > 0 && spec.program->node_embedding_gradient == program::kNoValue) {
+    throw_error(ErrorCode::kInvalidArgument, "the captured model's loss has no gradient for node_embeddings");
+  }
 }
 
 }  // namespace
@@ -64,7 +81,8 @@ void attach_program(ModelSpec& spec) {
     derive_settings(spec);
   } else if (needs_layer_program(spec.config)) {
     spec.program = std::make_shared<program::CompiledProgram>(compile_program(build_layer_program(spec)));
-    check_invariant(std::ssize(spec.program->cached_point_widths) == spec.config.layers - 1 || spec.series,
+    check_invariant(std::ssize(spec.program->cached_point_widths) == spec.config.layers - 1 || spec.series ||
+                        spec.config.node_embeddings > 0,
                     "a built-in program has an exchange point between each two layers");
   }
 }
@@ -73,6 +91,7 @@ void validate_program_spec(const ModelSpec& spec) {
   const program::CompiledProgram& program = *spec.program;
   const JobConfig& config = spec.config;
   validate_operands(program.graph);
+  validate_node_embedding_input(spec);
   require_equal_counts("features", program.get_input_width(Opcode::kFeatures), spec.feature_count);
   require_equal_counts("edge features", program.get_input_width(Opcode::kEdgeFeatures),
                        spec.edge_feature_count);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <numeric>
 
 namespace halograph {
 namespace {
@@ -43,11 +44,12 @@ double get_learning_rate(const JobConfig& config, Step completed_step_count) {
   return rate * std::max(1 + compute_cosine(std::numbers::pi * progress), 0.0) / 2;
 }
 
-float get_clipping_scale(const JobConfig& config, std::span<const float> gradient) {
+float get_clipping_scale(const JobConfig& config, std::span<const float> gradient,
+                         std::span<const float> other_squared_norms) {
   if (config.max_gradient_norm == 0) {
     return 1;
   }
-  double squared_norm = 0;
+  double squared_norm = std::accumulate(other_squared_norms.begin(), other_squared_norms.end(), 0.0);
   for (const double value : gradient) {
     squared_norm += value * value;
   }

@@ -16,7 +16,9 @@ double get_bias_correction(double decay, Step step_count);
 // CosineAnnealingLR with T_max = config.steps.
 double get_learning_rate(const JobConfig& config, Step completed_step_count);
 
-// As torch.nn.utils.clip_grad_norm_.
-float get_clipping_scale(const JobConfig& config, std::span<const float> gradient);
+// As torch.nn.utils.clip_grad_norm_. `other_squared_norms` are those of the gradient's parts outside
+// `gradient`.
+float get_clipping_scale(const JobConfig& config, std::span<const float> gradient,
+                         std::span<const float> other_squared_norms = {});
 
 }  // namespace halograph

@@ -28,6 +28,8 @@ class BlockGroup {
   // For what all blocks have in common, such as has_caches().
   const GraphBlock& get_first_block() const { return *blocks_.front(); }
 
+  GraphBlock& get_block(size_t index) { return *blocks_.at(index); }
+
   // As in GraphBlock.
   void start_generation(Transport& transport, Generation generation, RowTrace::LineWriter write_trace_line);
   void end_generation();

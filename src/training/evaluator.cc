@@ -59,8 +59,8 @@ std::vector<Bytes> Evaluator::evaluate_result(bool is_evaluation_deferred) {
   const std::vector<float> last_weights = load_parameters(spec, state).weights;
   if (may_return_unaveraged_weights(spec, state)) {
     const auto& weights = state.training_weights();
-    const Metrics unaveraged_metrics =
-        evaluate_weights(std::span(weights.data(), weights.size()), /*keeps_outputs=*/true);
+    const Metrics unaveraged_metrics = evaluate_weights(std::span(weights.data(), weights.size()),
+                                                        /*keeps_outputs=*/true, proto::UNAVERAGED_MODEL);
     metrics = evaluate_weights(last_weights, /*keeps_outputs=*/true);
     if (is_better_result(spec, unaveraged_metrics, *metrics)) {
       state.set_result_model(proto::UNAVERAGED_MODEL);
@@ -80,8 +80,9 @@ std::vector<Bytes> Evaluator::evaluate_result(bool is_evaluation_deferred) {
   }
   record_result_model(spec, state);
   if (const std::vector<float> weights = load_result_weights(spec, state);
-      !metrics || view_bytes(weights) != state.weights()) {
-    metrics = evaluate_weights(weights, /*keeps_outputs=*/true);
+      !metrics || view_bytes(weights) != state.weights() ||
+      (spec.config.node_embeddings > 0 && state.result_model() != proto::LAST_MODEL)) {
+    metrics = evaluate_weights(weights, /*keeps_outputs=*/true, state.result_model());
   }
   std::vector<Bytes> results(context_.blocks.get_size());
   context_.blocks.run_blocks(
@@ -90,7 +91,9 @@ std::vector<Bytes> Evaluator::evaluate_result(bool is_evaluation_deferred) {
   return results;
 }
 
-Metrics Evaluator::evaluate_weights(std::span<const float> weights, bool keeps_outputs) {
+Metrics Evaluator::evaluate_weights(std::span<const float> weights, bool keeps_outputs,
+                                    proto::ResultModel model) {
+  context_.node_embeddings.load_values(model, context_.state);
   const Step step = context_.state.step();
   Metrics metrics;
   context_.blocks.run_blocks([&](GraphBlock& block, size_t /*index*/) {

@@ -6,6 +6,7 @@
 #include "model/metrics.h"
 #include "training.pb.h"
 #include "training/block_group.h"
+#include "training/node_embeddings.h"
 
 namespace halograph {
 
@@ -14,6 +15,7 @@ struct EvaluatorContext {
   const ModelSpec& spec;
   BlockGroup& blocks;
   proto::ModelState& state;
+  NodeEmbeddings& node_embeddings;
   std::function<void()> end_evaluation;  // Follows each evaluation but those of evaluate_result.
 };
 
@@ -30,8 +32,9 @@ class Evaluator {
   std::vector<Bytes> evaluate_result(bool is_evaluation_deferred);
 
  private:
-  // Records nothing. See GraphBlock::evaluate_weights.
-  Metrics evaluate_weights(std::span<const float> weights, bool keeps_outputs = false);
+  // Records nothing. `model` names `weights`. See GraphBlock::evaluate_weights.
+  Metrics evaluate_weights(std::span<const float> weights, bool keeps_outputs = false,
+                           proto::ResultModel model = proto::LAST_MODEL);
 
   EvaluatorContext context_;
 };

@@ -54,6 +54,11 @@ class GraphBlock {
   // Frees the exchanges without communication, also after an exception.
   void end_generation();
 
+  // These two do not communicate. The first is that of the generation, and the second requires
+  // config.node_embeddings.
+  BlockCollective& get_collective() { return *collective_; }
+  NodeEmbeddingInput& get_node_embedding_input() { return *model_->get_node_embedding_input(); }
+
   // A stale period starts with empty caches, which its first pass fills.
   void create_caches();
   bool has_caches() const { return stale_exchange_ != nullptr; }

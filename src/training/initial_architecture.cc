@@ -52,9 +52,11 @@ void require_determined_architecture(const json& settings, const ModelSpec& spec
       return other && get_weight_count(*other) == weight_count &&
              !list_architecture_conflicts(spec, *other).empty();
     };
-    // No stock class has pre_norm, so it is off unless it is given. The windows have their defaults.
-    if (is_architecture_setting(field.name) && field.name != "pre_norm" && !is_window_setting(field.name) &&
-        !settings.contains(field.name) && std::ranges::any_of(list_setting_values(field), fits_weights_too)) {
+    // No stock class has pre_norm or node_embeddings, so they are off unless they are given. The windows have
+    // their defaults.
+    if (is_architecture_setting(field.name) && field.name != "pre_norm" && field.name != "node_embeddings" &&
+        !is_window_setting(field.name) && !settings.contains(field.name) &&
+        std::ranges::any_of(list_setting_values(field), fits_weights_too)) {
       names.push_back(field.name);
       const bool is_number = std::holds_alternative<int64_t JobConfig::*>(field.member);
       flags.push_back(fmt::format("--{}={}", field.name, is_number ? "N" : "on|off"));

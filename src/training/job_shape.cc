@@ -10,6 +10,7 @@
 #include "model/program_spec.h"
 #include "model/subgraph_network.h"
 #include "training/forecast_estimate.h"
+#include "training/weight_update.h"
 
 namespace halograph {
 namespace {
@@ -61,6 +62,15 @@ JobShape::JobShape(const ModelCosts& model_costs, const PartitionSize& partition
     received.loss = received.all;
     sent.loss = sent.all;
   }
+}
+
+double JobShape::get_node_embedding_bytes() const {
+  const JobConfig& config = spec.config;
+  // Training adds two moments, the best model's and perhaps an average; see node_embedding_table.h.
+  const int array_count = config.steps == 0 ? 1 : (averages_approximate_weights(config) ? 5 : 4);
+  return config.node_embeddings > 0
+             ? 4 * owned_rows * static_cast<double>(1 + array_count * config.node_embeddings)
+             : 0;
 }
 
 double JobShape::get_saved_cache_bytes() const {

@@ -38,6 +38,8 @@ struct JobShape {
   // What a checkpoint of a stale period has of the caches of both directions, and of the drift predictors.
   double get_saved_cache_bytes() const;
   double get_saved_predictor_bytes() const;
+  // The node embeddings with their optimizer state, in memory and in a checkpoint.
+  double get_node_embedding_bytes() const;
   // The node IDs, the predictions and the requested outputs of a final checkpoint.
   double get_result_bytes() const;
 

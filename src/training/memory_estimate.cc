@@ -261,11 +261,19 @@ double estimate_program_bytes(const JobShape& job) {
                       output_bytes - feature_bytes - get_edge_feature_bytes(job));
 }
 
+// The tables, their gradient and a snapshot. A restore on another block map holds a third copy.
+double estimate_node_embedding_bytes(const JobShape& job) {
+  const JobConfig& config = job.spec.config;
+  return (job.is_upper_bound ? 3 : 2) * job.get_node_embedding_bytes() +
+         (config.steps != 0 ? 4 * job.owned_rows * static_cast<double>(config.node_embeddings) : 0);
+}
+
 }  // namespace
 
 double estimate_memory_bytes(const JobShape& job) {
   if (job.spec.program) {
-    return estimate_permanent_bytes(job) + estimate_program_bytes(job) + estimate_window_memory_bytes(job);
+    return estimate_permanent_bytes(job) + estimate_program_bytes(job) + estimate_window_memory_bytes(job) +
+           estimate_node_embedding_bytes(job);
   }
   const auto estimate_step_bytes = [&](PassKind kind) {
     return estimate_training_layer_bytes(job, kind) + estimate_exchange_bytes(job, kind);

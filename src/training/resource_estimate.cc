@@ -384,7 +384,8 @@ ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize
                                  kSurvivorStateCopyCount * model_state_bytes) +
           kBytesPerConnection * connection_count),
       .checkpoint_bytes = static_cast<uint64_t>(model_state_bytes + job.get_saved_predictor_bytes() +
-                                                job.get_saved_cache_bytes() + corrected.checkpoint_bytes),
+                                                job.get_saved_cache_bytes() + job.get_node_embedding_bytes() +
+                                                corrected.checkpoint_bytes),
       .result_bytes = static_cast<uint64_t>(job.get_result_bytes()),
       .boundary_bytes_per_step =
           static_cast<uint64_t>(corrected.size_ratio * static_cast<double>(endpoint_step_bytes)) +

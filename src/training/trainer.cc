@@ -10,6 +10,7 @@
 #include "training/evaluation_schedule.h"
 #include "training/evaluator.h"
 #include "training/model_state.h"
+#include "training/node_embeddings.h"
 #include "training/non_finite_error.h"
 #include "training/provenance.h"
 #include "training/replay_record.h"
@@ -46,6 +47,18 @@ proto::CorrectionStatistics summarize_corrections(const StalenessEffects& effect
   return statistics;
 }
 
+// The state has passed its checksum, so neither a retry nor another replica can help.
+void reject_corrupt_state(const std::function<void()>& load_state) {
+  try {
+    load_state();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kCorruption) {
+      throw;
+    }
+    throw Error(ErrorCode::kInvalidArgument, error.what());
+  }
+}
+
 // The part of a job that is the same on every partition: the model state, the optimizer and the history.
 class PartitionTrainer final : public Trainer {
  public:
@@ -64,22 +77,18 @@ class PartitionTrainer final : public Trainer {
         pool_(pool) {}
 
   bool start_generation(Transport& transport, Generation generation, ByteView model_state,
-                        std::span<const Bytes> cache_states) override {
+                        std::span<const Bytes> cache_states,
+                        std::span<const Bytes> node_embeddings) override {
     is_state_resumable_ = is_evaluation_deferred_ = false;
     previous_state_.reset();
     blocks_.end_generation();
     transport_ = &transport;
     generation_ = generation;
     max_staleness_ = 0;
-    try {
-      load_model_state(model_state);
-    } catch (const Error& error) {
-      // The state has passed its checksum, so neither a retry nor another replica can help.
-      const ErrorCode code = error.get_code();
-      throw Error(code == ErrorCode::kCorruption ? ErrorCode::kInvalidArgument : code, error.what());
-    }
+    reject_corrupt_state([&] { load_model_state(model_state); });
     arithmetic_hash_ = compute_arithmetic_hash(transport, blocks_.get_block_partitions());
     blocks_.start_generation(transport, generation, write_trace_line_);
+    reject_corrupt_state([&] { node_embeddings_.restore_tables(state_, node_embeddings); });
     apply_exchange_mode();
     const bool has_restored_caches = restore_caches(cache_states);
     if (!has_restored_caches) {
@@ -100,6 +109,7 @@ class PartitionTrainer final : public Trainer {
       updater_.emplace(spec_, *optimizer_, repeat_speculative_steps());
       weights_digest_ = compute_weights_digest(updater_->get_model_weights());
     }
+    node_embeddings_.load_values(proto::UNAVERAGED_MODEL, state_);
     StepTotals totals = compute_gradient(requests);
     // Coded rows may leave the domain of a function, or the range of int16.
     if (is_corrected_pass() && !is_pass_finite(totals)) {
@@ -132,6 +142,9 @@ class PartitionTrainer final : public Trainer {
   }
 
   std::optional<SurvivorState> get_survivor_state() const override {
+    if (spec_.config.node_embeddings > 0) {
+      return std::nullopt;
+    }
     if (!is_state_resumable_) {
       return previous_state_;
     }
@@ -147,7 +160,8 @@ class PartitionTrainer final : public Trainer {
   Snapshot take_snapshot(std::vector<Bytes> spare_buffers) override {
     Snapshot snapshot = {.step = state_.step(),
                          .model_state = serialize_model_state(),
-                         .cache_states = std::move(spare_buffers)};
+                         .cache_states = std::move(spare_buffers),
+                         .node_embeddings = node_embeddings_.encode_tables()};
     snapshot.cache_states.resize(blocks_.get_size());
     blocks_.run_blocks([&](GraphBlock& block, size_t index) {
       block.save_caches(snapshot.step, snapshot.cache_states[index]);
@@ -283,7 +297,8 @@ class PartitionTrainer final : public Trainer {
   }
 
   bool is_pass_finite(const StepTotals& totals) {
-    return std::isfinite(totals.loss) && are_all_finite(reduction_->get_gradient());
+    return std::isfinite(totals.loss) && are_all_finite(reduction_->get_gradient()) &&
+           (spec_.config.node_embeddings == 0 || are_all_finite(reduction_->get_statistics()));
   }
 
   void require_finite_pass(const StepTotals& totals, Step step) {
@@ -308,6 +323,8 @@ class PartitionTrainer final : public Trainer {
     require_finite_pass(totals, step);
     apply_update(*updater_, step, totals,
                  background_.observe_step(step, totals.loss, totals.effects.curvatures));
+    node_embeddings_.apply_update({reduction_->get_gradient(), reduction_->get_statistics()},
+                                  updater_->get_average_decay(), state_);
     weights_digest_ = compute_weights_digest(updater_->get_model_weights());
   }
 
@@ -379,7 +396,9 @@ class PartitionTrainer final : public Trainer {
   uint64_t arithmetic_hash_ = 0;
 
   proto::ModelState state_;
-  Evaluator evaluator_{{spec_, blocks_, state_, [this] { end_phase_(TrainerPhase::kEvaluation); }}};
+  NodeEmbeddings node_embeddings_{spec_, blocks_, pool_};
+  Evaluator evaluator_{
+      {spec_, blocks_, state_, node_embeddings_, [this] { end_phase_(TrainerPhase::kEvaluation); }}};
   bool is_finished_ = false;
   bool is_evaluation_deferred_ = false;          // from the last step to compute_results
   bool is_state_resumable_ = false;              // as a SurvivorState

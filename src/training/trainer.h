@@ -31,6 +31,8 @@ struct Snapshot {
   Step step = 0;
   Bytes model_state;                // a proto::ModelState, identical on every partition
   std::vector<Bytes> cache_states;  // the boundary caches and predictors of each of this partition's blocks
+  // Empty, or the payload of each block's embeddings piece. A restored one has any of the checkpoint's.
+  std::vector<Bytes> node_embeddings;
 };
 
 // Requests ride the step's all-reduce. If any partition sets a flag, all of them see it after that step.
@@ -69,9 +71,10 @@ class Trainer {
   // them with one fresh exchange, and the result is false unless the job has no caches at that step, as at
   // step 0 or with unquantized synchronous exchange. Throws kCorruption for a malformed state. `transport` is
   // the one passed to make_trainer or one of a later generation with the current placement, and must outlive
-  // its use.
+  // its use. `node_embeddings` are as in NodeEmbeddings::restore_tables.
   virtual bool start_generation(Transport& transport, Generation generation, ByteView model_state,
-                                std::span<const Bytes> cache_states) = 0;
+                                std::span<const Bytes> cache_states,
+                                std::span<const Bytes> node_embeddings = {}) = 0;
 
   // Applies exactly one update and appends it to the history. Evaluations that are due run
   // inside the call, except the last step's evaluation, which compute_results adds. So does the rollback of
@@ -83,7 +86,8 @@ class Trainer {
 
   // The state after the last step that this generation has completed, also if kAborted ended a later call. It
   // is never one that lacks its evaluation or finishes the job, because a replay computes a step's metrics
-  // and results on that step's partition map. Returns nothing without such a step, and in a replay.
+  // and results on that step's partition map. Returns nothing without such a step, in a replay, and with node
+  // embeddings, which a lost worker takes with it.
   virtual std::optional<SurvivorState> get_survivor_state() const = 0;
 
   // Waits for the frames in flight and copies the state. It does not change any later step. cache_states

@@ -92,11 +92,15 @@ void WeightUpdater::compensate_delay(double gain) {
   }
 }
 
-void WeightUpdater::update_model_weights() {
+float WeightUpdater::get_average_decay() const {
   const auto step_count =
       static_cast<double>(std::max<Step>(parameters_.optimizer.step_count - unaveraged_step_count_, 1));
   const double span = std::max(1 / traits_.averaging_rate, traits_.min_averaged_step_share * step_count);
-  const auto decay = static_cast<float>(1 - 1 / std::min(span, step_count));
+  return static_cast<float>(1 - 1 / std::min(span, step_count));
+}
+
+void WeightUpdater::update_model_weights() {
+  const float decay = get_average_decay();
   std::ranges::transform(
       parameters_.weights, model_weights_, model_weights_.begin(),
       [decay](float weight, float average) { return weight + decay * (average - weight); });

@@ -40,6 +40,9 @@ class WeightUpdater {
   // The weights that are evaluated, digested and exported.
   std::span<const float> get_model_weights() const { return model_weights_; }
 
+  // The share of the earlier average in the model's weights after the last update.
+  float get_average_decay() const;
+
  private:
   void compensate_delay(double gain);
   void update_model_weights();

@@ -237,7 +237,7 @@ void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& 
   Trainer& trainer = *graph_->trainer;
   const bool has_restored_caches = trainer.start_generation(
       mesh, assignment.generation(), survivor_state ? *survivor_state : snapshot.model_state,
-      snapshot.cache_states);
+      snapshot.cache_states, snapshot.node_embeddings);
   const Step step = trainer.get_model_state().step();
   if (survivor_state) {
     spdlog::info("job {}: continuing from the survivors' step {}", assignment.job_id(), step);

@@ -55,6 +55,12 @@ void SnapshotFetcher::fetch_snapshot() {
   validate_manifest(manifest, "restore_manifest");
   snapshot_.step = manifest.step();
   snapshot_.model_state = fetch_payloads({find_piece(manifest, kModelPieceName)});
+  // The leader has given each of these pieces to one partition.
+  for (const proto::Piece& piece : manifest.pieces()) {
+    if (is_embeddings_piece(piece)) {
+      snapshot_.node_embeddings.push_back(fetch_payloads({&piece}));
+    }
+  }
   if (assignment.restores_same_partition_map()) {
     const Instant start_time = runtime_.get_time();
     size_t byte_count = 0;

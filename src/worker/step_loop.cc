@@ -78,10 +78,12 @@ const proto::StepRecord& get_last_record(const proto::ModelState& state) {
   return *state.history().rbegin();
 }
 
-size_t count_bytes(std::span<const Bytes> buffers) {
+size_t count_block_bytes(const Snapshot& snapshot) {
   size_t byte_count = 0;
-  for (const Bytes& buffer : buffers) {
-    byte_count += buffer.size();
+  for (const std::vector<Bytes>* buffers : {&snapshot.cache_states, &snapshot.node_embeddings}) {
+    for (const Bytes& buffer : *buffers) {
+      byte_count += buffer.size();
+    }
   }
   return byte_count;
 }
@@ -304,11 +306,13 @@ Snapshot StepLoop::take_snapshot() {
   return context_.trainer.take_snapshot(std::move(spare_buffers));
 }
 
-std::vector<PiecePayload> StepLoop::make_cache_payloads(std::vector<Bytes> cache_states) const {
+std::vector<PiecePayload> StepLoop::make_block_payloads(Snapshot snapshot) const {
+  std::vector<Bytes>& cache_states = snapshot.cache_states;
   const size_t block_count = context_.trainer.get_blocks().get_block_partitions().size();
   // Several blocks' pieces travel like the segments of one cache.
-  const bool is_striped = choose_segment_count(count_bytes(cache_states), context_.mesh.get_partition_count(),
-                                               context_.min_cache_segment_bytes) > 1;
+  const bool is_striped =
+      choose_segment_count(count_block_bytes(snapshot), context_.mesh.get_partition_count(),
+                           context_.min_cache_segment_bytes) > 1;
   std::vector<PiecePayload> payloads;
   for (size_t index = 0; index < get_blocks().size(); ++index) {
     const size_t segment_count =
@@ -316,6 +320,11 @@ std::vector<PiecePayload> StepLoop::make_cache_payloads(std::vector<Bytes> cache
     payloads.push_back({.name = get_cache_piece_name(get_blocks()[index]),
                         .payload = std::move(cache_states[index]),
                         .segment_count = segment_count,
+                        .is_striped = is_striped});
+  }
+  for (size_t index = 0; index < snapshot.node_embeddings.size(); ++index) {
+    payloads.push_back({.name = get_embeddings_piece_name(get_blocks().at(index)),
+                        .payload = std::move(snapshot.node_embeddings[index]),
                         .is_striped = is_striped});
   }
   return payloads;
@@ -355,19 +364,19 @@ void StepLoop::save_checkpoint(const RunControls& controls, Duration time_since_
   const Instant start_time = context_.runtime.get_time();
   std::vector<PiecePayload> payloads = begin_checkpoint(CheckpointKind::kWithCaches);
   Snapshot snapshot = take_snapshot();
-  const size_t cache_byte_count = count_bytes(snapshot.cache_states);
+  const size_t block_byte_count = count_block_bytes(snapshot);
   report_checkpoint_cost(estimate_checkpoint_cost_seconds(context_.runtime.get_time() - start_time,
-                                                          snapshot.model_state.size() + cache_byte_count,
+                                                          snapshot.model_state.size() + block_byte_count,
                                                           context_.thread_count));
   const double interval_seconds = convert_to_seconds(time_since_snapshot);
   if (controls.requested_checkpoint_step <= controls.saved_step && interval_seconds > 0) {
     writer.limit_transfer_rate(
         std::max(kTransferBytesPerThreadSecond * context_.thread_count,
-                 static_cast<double>(cache_byte_count) /
+                 static_cast<double>(block_byte_count) /
                      std::min(kMaxTransferShare * interval_seconds, kMaxPacedSeconds)));
   }
   payloads.push_back(make_model_payload(std::move(snapshot.model_state)));
-  std::ranges::move(make_cache_payloads(std::move(snapshot.cache_states)), std::back_inserter(payloads));
+  std::ranges::move(make_block_payloads(std::move(snapshot)), std::back_inserter(payloads));
   writer.add_pieces(std::move(payloads), /*is_last=*/true);
   if (controls.pause_at_checkpoint) {
     writer.expedite_checkpoint();
@@ -390,7 +399,7 @@ void StepLoop::save_final_checkpoint() {
   wait_for_commit(/*is_required=*/false);  // The other members may already have abandoned that checkpoint.
   writer.begin_checkpoint(get_step(), CheckpointKind::kFinal);
   writer.expedite_checkpoint();
-  writer.add_pieces(make_cache_payloads(take_snapshot().cache_states), /*is_last=*/false);
+  writer.add_pieces(make_block_payloads(take_snapshot()), /*is_last=*/false);
   context_.rounds.end_round(proto::Round::CHECKPOINTS);
 
   std::vector<PiecePayload> payloads;

@@ -69,7 +69,7 @@ class StepLoop {
   void report_reference_time();
   PiecePayload make_model_payload(Bytes model_state) const;
   Snapshot take_snapshot();
-  std::vector<PiecePayload> make_cache_payloads(std::vector<Bytes> cache_states) const;
+  std::vector<PiecePayload> make_block_payloads(Snapshot snapshot) const;
   void report_checkpoint_cost(double cost_seconds);
   // Those that this worker runs at present.
   const std::vector<BlockId>& get_blocks() const;

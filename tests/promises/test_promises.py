@@ -134,6 +134,12 @@ def test_promises_hold_for_corrected_jobs_with_the_mixed_format_and_moving_block
         assert promise in check_job_traces(falsified_job).violations, falsify_job.__name__
 
 
+def test_promises_hold_with_node_embeddings(tmp_path):
+    config = {"node_embeddings": 4, "exchange": "corrected", "precision": "fp32"}
+    faults = ["kill_worker", "drain_without_spare", "lose_cache"]
+    run_checker(tmp_path / "run", "--no-namespaces", "--config", json.dumps(config), "--faults", *faults)
+
+
 def test_promises_hold_for_background_jobs(tmp_path):
     flags = ["--no-namespaces", "--workload", "background"]
     run_checker(

@@ -80,7 +80,8 @@ class ObservedTrainer final : public Trainer {
   }
 
   bool start_generation(Transport& transport, Generation generation, ByteView model_state,
-                        std::span<const Bytes> cache_states) override {
+                        std::span<const Bytes> cache_states,
+                        std::span<const Bytes> node_embeddings) override {
     record_event("restore");
     generation_ = generation;
     partition_ = transport.get_partition();
@@ -112,8 +113,9 @@ class ObservedTrainer final : public Trainer {
       previous_transport = std::exchange(
           delaying_transport_, std::make_unique<EvaluationDelayingTransport>(transport, *node_.process));
     }
-    start_.has_restored_caches = trainer_->start_generation(
-        delaying_transport_ ? *delaying_transport_ : transport, generation, restored_state, cache_states);
+    start_.has_restored_caches =
+        trainer_->start_generation(delaying_transport_ ? *delaying_transport_ : transport, generation,
+                                   restored_state, cache_states, node_embeddings);
     first_step_ = get_model_state().step();
     if (first_step_ > 0) {
       record_event(start_.has_restored_caches ? "caches restored" : "caches built");

@@ -229,6 +229,31 @@ TEST(SimulationTest, RandomMovesOfBlocksKeepTheDigestUnderFaults) {
                             "digest comparable after blocks moved", "survivors' step without caches"});
 }
 
+// Odd seeds move fixed blocks at random, and even ones get a new block map when they shrink or grow.
+TEST(SimulationTest, NodeEmbeddingsKeepTheDigestUnderFaultsAndMoves) {
+  std::vector<Scenario> scenarios = select_corrected_exchange(draw_selected_scenarios(16));
+  for (Scenario& scenario : scenarios) {
+    const bool has_fixed_blocks = scenario.seed % 2 == 1;
+    scenario.random_move_seed = has_fixed_blocks ? scenario.seed : 0;
+    for (JobScenario& job : scenario.jobs) {
+      job.config.node_embeddings = 3;
+      job.config.precision = "auto";
+      job.config.blocks = has_fixed_blocks ? scenario.worker_count + 1 +
+                                                 static_cast<int64_t>(hash_keys(scenario.seed, 61) % 8)
+                                           : 0;
+      job.config.rebalance |= scenario.fault_mix == FaultMix::kAny;
+      if (scenario.seed % 3 == 0) {
+        job.config.exchange = "exact";
+        job.config.staleness = 0;
+      }
+    }
+  }
+  const EventCounts seed_counts =
+      expect_events(scenarios, {kBlockMoveEvent, "digest comparable after blocks moved", "job shrank",
+                                "history continues across a recovery"});
+  EXPECT_FALSE(seed_counts.contains(kSurvivorCheckpointEvent));
+}
+
 TEST(SimulationTest, LinksThatAreSlowToOpenExcludeNoWorker) {
   expect_events(draw_scenarios(kFirstSlowLinkSeed, kFirstSlowLinkSeed + kLinkSeedCount - 1),
                 {"link took over 10 s to open"});

@@ -17,9 +17,10 @@ struct Segment {
 };
 
 // Each block has a worker of its own.
-Bytes train_segment(const Dataset& dataset, const Segment& segment, const Bytes& model_state) {
+Snapshot train_segment(const Dataset& dataset, const Segment& segment, const Snapshot& start) {
   const PartitionMap map = get_block_map(segment.start.partition_map);
-  Bytes final_state;
+  Snapshot result = {.node_embeddings = std::vector<Bytes>(
+                         segment.start.config.node_embeddings > 0 ? map.partition_count : 0)};
   run_partitions_in_memory(map.partition_count, [&](Transport& transport) {
     ThreadPool pool(1);
     std::vector<ShardData> shards = read_partition_blocks(dataset, map, transport.get_partition(), pool);
@@ -28,18 +29,23 @@ Bytes train_segment(const Dataset& dataset, const Segment& segment, const Bytes&
     }
     const std::unique_ptr<Trainer> trainer =
         make_trainer({segment.start.config, map}, dataset.get_info(), std::move(shards), transport, pool);
-    trainer->start_generation(transport, 1, model_state, {});
+    trainer->start_generation(transport, 1, start.model_state, {},
+                              std::span(start.node_embeddings)
+                                  .first(transport.get_partition() == 0 ? start.node_embeddings.size() : 0));
     while (trainer->get_model_state().step() < segment.last_step) {
       trainer->run_step({});
+    }
+    if (!result.node_embeddings.empty()) {
+      result.node_embeddings[transport.get_partition()] = trainer->take_snapshot().node_embeddings.at(0);
     }
     if (trainer->is_finished()) {
       trainer->compute_results();
     }
     if (transport.get_partition() == 0) {
-      final_state = trainer->serialize_model_state();
+      result.model_state = trainer->serialize_model_state();
     }
   });
-  return final_state;
+  return result;
 }
 
 bool is_same_block_map(const PartitionMap& left, const PartitionMap& right) {
@@ -231,12 +237,12 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
 
   check_passes(job_id, state);
 
-  Bytes model_state;
+  Snapshot snapshot;
   for (const Segment& segment : segments) {
-    model_state = train_segment(dataset, segment, model_state);
+    snapshot = train_segment(dataset, segment, snapshot);
   }
   proto::ModelState expected;
-  expected.ParseFromString(model_state);
+  expected.ParseFromString(snapshot.model_state);
   compare_histories(state, expected);
 }
 

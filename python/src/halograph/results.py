@@ -14,6 +14,8 @@ from .options import ModelChoice, StrPath, require_local_path
 if TYPE_CHECKING:
     import torch
 
+NODE_EMBEDDING_FILE_NAMES = {"final": "node_embeddings.npy", "best": "best_node_embeddings.npy"}
+
 
 class Results:
     """Arrays are read-only memory maps, with rows in the order of read_node_ids or of read_pair_ids."""
@@ -69,11 +71,22 @@ class Results:
         """Returns the last hidden layer."""
         return self._map_array("embeddings.npy", "train, export or predict with embeddings=True")
 
+    def read_node_embeddings(self, weights: ModelChoice = "final") -> NDArray[np.float32]:
+        """Returns the trained columns of each node that belong to the same `weights` of load_model."""
+        if weights not in NODE_EMBEDDING_FILE_NAMES:
+            raise InputError(f"weights is {weights!r}, expected 'final' or 'best'")
+        return self._map_array(
+            NODE_EMBEDDING_FILE_NAMES[weights], f"expected a job with node_embeddings and {weights} weights"
+        )
+
     def read_node_ids(self) -> list[str]:
         """Returns the user's ID of each row. Integer IDs are in decimal."""
         # A dataset stores no IDs if they equal the row indices. An export that could not read stored IDs
         # has neither of these files.
-        if self._has_file("predictions.csv") and not self._has_file("node_ids.txt"):
+        has_row_ids = (
+            self._has_file("predictions.csv") or self._read_description().get("has_node_ids") is False
+        )
+        if has_row_ids and not self._has_file("node_ids.txt"):
             return [str(row) for row in range(self._read_description()["node_count"])]
         return self._read_lines("node_ids.txt", "export the finished job where its dataset can be read")
 

@@ -70,8 +70,8 @@ void complete_program_settings(const nlohmann::json& given_settings, nlohmann::j
   for (const auto& [name, value] : given_settings.items()) {
     // Settings that were copied from a job have the program's values.
     if (!given_settings.contains("program") && name != "model" && name != "standardize" &&
-        name != "decoder" && name != "edge_features" && !is_window_setting(name) &&
-        (name == "dropout" || is_architecture_setting(name))) {
+        name != "decoder" && name != "edge_features" && name != "node_embeddings" &&
+        !is_window_setting(name) && (name == "dropout" || is_architecture_setting(name))) {
       throw_error(ErrorCode::kInvalidArgument,
                   "the setting {} does not apply to a captured model; change the module and export it again",
                   name);

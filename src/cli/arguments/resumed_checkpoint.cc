@@ -32,12 +32,16 @@ void check_matches_summary(const std::filesystem::path& run_directory, const Sto
   }
 }
 
-// Only the model is indispensable. A generation restores either all caches or none, and never the results.
+// Only the model and the node embeddings are indispensable. A generation restores either all caches or none,
+// and never the results.
 StoredCheckpoint drop_damaged_caches(FileSystem& file_system, StoredCheckpoint checkpoint) {
   std::vector<proto::Piece> pieces = get_restorable_pieces(checkpoint.manifest);
-  const proto::Piece& model = *find_piece(checkpoint.manifest, kModelPieceName);
-  verify_file_size(file_system, checkpoint.directory / get_piece_file_name(model), model,
-                   "copy the checkpoint again");
+  for (const proto::Piece& piece : pieces) {
+    if (is_parameter_piece(piece)) {
+      verify_file_size(file_system, checkpoint.directory / get_piece_file_name(piece), piece,
+                       "copy the checkpoint again");
+    }
+  }
   std::atomic<const proto::Piece*> damaged_cache = nullptr;
   transfer_pieces(pieces, "verifying", [&](const proto::Piece& piece, const ReportBytes& report_bytes) {
     if (is_cache_piece(piece) && !is_piece_file_intact(file_system, checkpoint.directory, piece)) {

@@ -4,7 +4,9 @@
 #include "cli/arguments/common_flags.h"
 #include "cli/arguments/resumed_checkpoint.h"
 #include "cli/exit_status.h"
+#include "cli/export/initial_embeddings.h"
 #include "cli/export/model_input.h"
+#include "cli/export/node_embedding_files.h"
 #include "cli/export/staged_results.h"
 #include "cli/export/weights_description.h"
 #include "cli/notice.h"
@@ -428,6 +430,11 @@ void SubmissionFlags::attach_initial_weights(Submission& submission, bool is_fro
     check_reverse_edges(training, graph);
     check_missing_value_replacements(spec, training, graph);
   }
+  if (!allows_mismatch_) {
+    check_node_embeddings_match_weights(initial_weights_path_);
+  }
+  submission.initial_embeddings = match_initial_embeddings(
+      spec, initial_weights_path_, submission.dataset_location, std::filesystem::temp_directory_path());
   if (has_mlp_decoder(spec) && spec.pairs->feature_count > 0 && count_decoder_features(spec) == 0 &&
       !has_setting("edge_features")) {
     print_notice(

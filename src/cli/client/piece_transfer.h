@@ -45,7 +45,7 @@ class PieceDownload {
 // For a piece that fits in memory. Throws as PieceDownload does.
 Bytes download_payload(ApiClient& client, const std::string& job_id, const proto::Piece& piece);
 
-// The model, cache and history pieces: all that a job needs to continue.
+// The pieces of the model, node embeddings, caches and history: all that a job needs to continue.
 std::vector<proto::Piece> get_restorable_pieces(const proto::Manifest& manifest);
 
 // Calls `transfer_piece` for several pieces at a time. Shows a progress bar if they are large.

@@ -82,14 +82,34 @@ void upload_piece(ApiClient& client, const std::string& upload_id, const std::fi
   });
 }
 
+void upload_pieces(ApiClient& client, const std::string& upload_id, const std::filesystem::path& directory,
+                   std::span<const proto::Piece> pieces) {
+  transfer_pieces(pieces, "uploading", [&](const proto::Piece& piece, const ReportBytes& report_bytes) {
+    upload_piece(client, upload_id, directory, piece, report_bytes);
+  });
+}
+
 std::string upload_checkpoint(ApiClient& client, const StoredCheckpoint& checkpoint) {
   proto::Manifest manifest = checkpoint.manifest;
   manifest.clear_replay_maps_json();
   std::string upload_id = create_upload(client, "/v1/uploads?kind=checkpoint", manifest.SerializeAsString());
-  const std::vector<proto::Piece> pieces = get_restorable_pieces(checkpoint.manifest);
-  transfer_pieces(pieces, "uploading", [&](const proto::Piece& piece, const ReportBytes& report_bytes) {
-    upload_piece(client, upload_id, checkpoint.directory, piece, report_bytes);
+  upload_pieces(client, upload_id, checkpoint.directory, get_restorable_pieces(checkpoint.manifest));
+  return upload_id;
+}
+
+std::string upload_initial_state(ApiClient& client, const Submission& submission) {
+  const InitialEmbeddings* embeddings = submission.initial_embeddings.get();
+  if (embeddings == nullptr) {
+    return create_upload(client, "/v1/uploads", submission.initial_model_state);
+  }
+  std::vector<std::string> items;
+  std::ranges::transform(embeddings->pieces, std::back_inserter(items), [](const proto::Piece& piece) {
+    return fmt::format("{}-{}", piece.checksum(), piece.byte_count());
   });
+  std::string upload_id =
+      create_upload(client, fmt::format("/v1/uploads?node_embeddings={}", fmt::join(items, ",")),
+                    submission.initial_model_state);
+  upload_pieces(client, upload_id, embeddings->directory.get_path(), embeddings->pieces);
   return upload_id;
 }
 
@@ -171,7 +191,7 @@ nlohmann::json make_submission_body(ApiClient& client, const Submission& submiss
     warn_of_missing_history(*submission.checkpoint);
     body["initial_state_upload"] = upload_checkpoint(client, *submission.checkpoint);
   } else if (!submission.initial_model_state.empty()) {
-    body["initial_state_upload"] = create_upload(client, "/v1/uploads", submission.initial_model_state);
+    body["initial_state_upload"] = upload_initial_state(client, submission);
   }
   return body;
 }

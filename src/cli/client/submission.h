@@ -1,16 +1,26 @@
 // Creates jobs, and uploads the state from which they start.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "checkpoint/checkpoint_directory.h"
 #include "cli/client/api_client.h"
 #include "cli/client/replay.h"
+#include "common/files.h"
 #include "common/job_config.h"
 #include "common/scheduling_settings.h"
 
 namespace halograph {
+
+// Piece files of step 0, which together have each node's embedding.
+struct InitialEmbeddings {
+  explicit InitialEmbeddings(const std::filesystem::path& scratch_parent) : directory(scratch_parent) {}
+
+  TemporaryDirectory directory;
+  std::vector<proto::Piece> pieces;
+};
 
 struct Submission {
   // An absolute path or a URL.
@@ -28,6 +38,8 @@ struct Submission {
   std::optional<StoredCheckpoint> checkpoint;
   // Its record is part of initial_model_state.
   std::optional<Replay> replay;
+  // Only with initial_model_state. Without them, the seed determines any node embeddings.
+  std::shared_ptr<const InitialEmbeddings> initial_embeddings;
 };
 
 // Returns the job ID. Retries create no second job.

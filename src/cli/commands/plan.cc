@@ -48,7 +48,7 @@ constexpr std::array kByteCountKeys = {"memory_bytes",
                                        "boundary_bytes_per_fresh_step",
                                        "boundary_bytes_per_evaluation",
                                        "all_reduce_bytes_per_step"};
-constexpr std::array kTimeKeys = {"compute_seconds_per_step", "step_seconds"};
+constexpr std::array kTimeKeys = {"compute_seconds_per_step", "step_seconds", "fresh_step_seconds"};
 
 struct PlanOptions {
   std::string dataset_location;
@@ -110,8 +110,13 @@ Json describe_partition(const PlanOptions& options, const PlannedJob& job, const
   const double compute_seconds = estimate_compute_seconds(job, estimate, static_cast<double>(block_count));
   const double seconds_per_byte = 8e-6 / options.network_mbit_per_second;
   // Boundary rows travel during the computation; the all-reduce follows it.
-  const double step_seconds = std::max(compute_seconds, seconds_per_byte * estimate.boundary_bytes_per_step) +
-                              seconds_per_byte * estimate.all_reduce_bytes_per_step;
+  const auto estimate_step_seconds = [&](uint64_t boundary_byte_count) {
+    ResourceEstimate step = estimate;
+    step.boundary_bytes_per_step = boundary_byte_count;
+    return std::max(estimate_compute_seconds(job, step, static_cast<double>(block_count)),
+                    seconds_per_byte * boundary_byte_count) +
+           seconds_per_byte * estimate.all_reduce_bytes_per_step;
+  };
   const uint64_t connection_bytes = options.uses_loopback ? kLoopbackConnectionBytes : kTlsConnectionBytes;
   return {{"partition", partition},
           {"block_count", block_count},
@@ -132,7 +137,8 @@ Json describe_partition(const PlanOptions& options, const PlannedJob& job, const
           {"boundary_bytes_per_evaluation", estimate.boundary_bytes_per_evaluation},
           {"all_reduce_bytes_per_step", estimate.all_reduce_bytes_per_step},
           {"compute_seconds_per_step", compute_seconds},
-          {"step_seconds", step_seconds}};
+          {"step_seconds", estimate_step_seconds(estimate.boundary_bytes_per_step)},
+          {"fresh_step_seconds", estimate_step_seconds(estimate.boundary_bytes_per_fresh_step)}};
 }
 
 double sum_column(const Json& partitions, const char* key) {

@@ -6,6 +6,7 @@
 #include "cli/export/inference.h"
 #include "cli/export/job_report.h"
 #include "cli/export/model_input.h"
+#include "cli/export/node_embedding_files.h"
 #include "cli/export/node_results.h"
 #include "cli/export/series_match.h"
 #include "cli/export/staged_results.h"
@@ -159,11 +160,14 @@ JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, c
   return config;
 }
 
+std::filesystem::path get_weights_path(const PredictFlags& flags) {
+  return flags.run_directory / (flags.selection.model == "best" ? kBestModelFileName : kModelFileName);
+}
+
 // The user may have replaced the file with the weights of another run.
 std::vector<float> read_run_weights(const PredictFlags& flags, const JobConfig& config,
                                     const DatasetInfo& training) {
-  const std::filesystem::path path =
-      flags.run_directory / (flags.selection.model == "best" ? kBestModelFileName : kModelFileName);
+  const std::filesystem::path path = get_weights_path(flags);
   const ModelSpec spec = make_model_spec(config, training);
   std::vector<float> weights = read_weights_file(spec, path);
   const std::string conflict = match_architecture(read_architecture(path, is_captured(spec.config)),
@@ -175,6 +179,7 @@ std::vector<float> read_run_weights(const PredictFlags& flags, const JobConfig& 
   }
   if (!flags.allows_mismatch) {
     check_unrecorded_weights_are_of_run(path);
+    check_node_embeddings_match_weights(path);
   }
   return weights;
 }
@@ -285,16 +290,19 @@ void run_predict_command(const PredictFlags& flags) {
   ResultSelection selection = flags.selection;
   // Links are ranked by their scores.
   selection.has_scores |= training.is_link_prediction;
-  SavedJob job = run_inference(environment->get_client(),
-                               {.dataset_location = location,
-                                .dataset_checksum = graph.checksum,
-                                .worker_count = flags.worker_count,
-                                .job_name = "predict",
-                                .spec = spec,
-                                .weights = weights,
-                                .selection = selection,
-                                .accepts_outdated_dataset = false},
-                               staging.get_path());
+  SavedJob job =
+      run_inference(environment->get_client(),
+                    {.dataset_location = location,
+                     .dataset_checksum = graph.checksum,
+                     .worker_count = flags.worker_count,
+                     .job_name = "predict",
+                     .spec = spec,
+                     .weights = weights,
+                     .selection = selection,
+                     .accepts_outdated_dataset = false,
+                     .node_embeddings = match_initial_embeddings(spec, get_weights_path(flags), location,
+                                                                 staging.get_path().parent_path())},
+                    staging.get_path());
   job.dataset.is_link_prediction = training.is_link_prediction;
   write_named_results(job, training.label_names, staging.get_path());
 

@@ -55,7 +55,12 @@ nlohmann::json describe_known_settings(const Submission& submission, const Submi
 
 // The dataset's checksum omits these names, by which a model reads its later input.
 nlohmann::json describe_inputs(const Submission& submission, const DatasetInfo& dataset) {
-  const Bytes& initial_state = submission.initial_model_state;
+  Bytes initial_state = submission.initial_model_state;
+  if (submission.initial_embeddings) {
+    for (const proto::Piece& piece : submission.initial_embeddings->pieces) {
+      initial_state += piece.checksum();
+    }
+  }
   const auto& checkpoint = submission.checkpoint;
   return {{kDatasetChecksumKey, dataset.checksum},
           {kCategoriesKey, compute_category_checksum(dataset.preparation.vocabularies)},

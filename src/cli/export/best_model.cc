@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include "cli/export/inference.h"
 #include "cli/export/job_report.h"
+#include "cli/export/node_embedding_files.h"
 #include "cli/export/node_results.h"
 #include "cli/export/result_files.h"
 #include "cli/export/staged_results.h"
@@ -64,11 +65,18 @@ void export_best_model(ApiClient& client, const std::filesystem::path& run_direc
   const StagedResults staging(run_directory / kBestDirectoryName, summary.at("job_id"), overwrites);
   const Bytes model = read_file(run_directory / kBestModelFileName);
   write_file_atomically(staging.get_path() / kModelFileName, model);
-  for (const char* name : {kBestModelFileName, kModelDescriptionFileName, kHistoryFileName}) {
-    std::filesystem::copy_file(run_directory / name, staging.get_path() / name);
+  const auto copy_result = [&](const char* source_name, const char* name) {
+    std::filesystem::copy_file(run_directory / source_name, staging.get_path() / name);
     File(staging.get_path() / name, O_RDONLY).sync_to_disk();
+  };
+  for (const char* name : {kBestModelFileName, kModelDescriptionFileName, kHistoryFileName}) {
+    copy_result(name, name);
   }
   const ModelSpec spec = make_summary_spec(summary);
+  if (spec.config.node_embeddings > 0) {
+    copy_result(kBestNodeEmbeddingsFileName, kBestNodeEmbeddingsFileName);
+    copy_result(kBestNodeEmbeddingsFileName, kNodeEmbeddingsFileName);
+  }
   const std::vector<float> weights = decode_safetensors(spec, model);
   if (are_weights_of_run(run_directory / kBestModelFileName, encode_hex(compute_weights_digest(weights))) ==
       false) {
@@ -78,10 +86,12 @@ void export_best_model(ApiClient& client, const std::filesystem::path& run_direc
   }
   const ResultSelection selection{.has_scores = spec.config.output_scores,
                                   .has_embeddings = spec.config.output_embeddings};
-  const SavedJob job = run_inference(client,
-                                     {dataset_location, summary.at("dataset_checksum"), summary.at("workers"),
-                                      "best model", spec, weights, selection},
-                                     staging.get_path());
+  InferenceRequest request = {
+      dataset_location, summary.at("dataset_checksum"), summary.at("workers"), "best model", spec, weights,
+      selection};
+  request.node_embeddings = copy_initial_embeddings(spec, staging.get_path() / kNodeEmbeddingsFileName,
+                                                    staging.get_path().parent_path());
+  const SavedJob job = run_inference(client, request, staging.get_path());
   write_named_results(job, job.dataset.label_names, staging.get_path());
   if (summary.at("exported_model") != "best") {
     describe_best_model(weights, summary);

@@ -41,15 +41,16 @@ SchedulingSettings select_highest_priority(ApiClient& client) {
 
 SavedJob run_inference(ApiClient& client, const InferenceRequest& request,
                        const std::filesystem::path& directory) {
-  TemporaryJob temporary_job(
-      client, {.dataset_location = request.dataset_location,
-               .dataset_checksum = request.dataset_checksum,
-               .accepts_outdated_dataset = request.accepts_outdated_dataset,
-               .worker_count = request.worker_count,
-               .name = request.job_name,
-               .config = make_inference_config(request.spec.config, request.selection),
-               .scheduling = select_highest_priority(client),
-               .initial_model_state = make_initial_model_state(request.spec, request.weights)});
+  TemporaryJob temporary_job(client,
+                             {.dataset_location = request.dataset_location,
+                              .dataset_checksum = request.dataset_checksum,
+                              .accepts_outdated_dataset = request.accepts_outdated_dataset,
+                              .worker_count = request.worker_count,
+                              .name = request.job_name,
+                              .config = make_inference_config(request.spec.config, request.selection),
+                              .scheduling = select_highest_priority(client),
+                              .initial_model_state = make_initial_model_state(request.spec, request.weights),
+                              .initial_embeddings = request.node_embeddings});
   const std::string& job_id = temporary_job.get_job_id();
   const auto handle_stall = [&](const std::string& reason) {
     if (request.abandons_stalled_dataset && reason.find(request.dataset_location) != std::string::npos) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/export/initial_embeddings.h"
 #include "cli/export/run_directory.h"
 #include "cli/export/saved_job.h"
 
@@ -23,6 +24,7 @@ struct InferenceRequest {
   bool abandons_stalled_dataset = false;
   // As in Submission.
   bool accepts_outdated_dataset = true;
+  std::shared_ptr<const InitialEmbeddings> node_embeddings;  // those of `weights`
 };
 
 // Downloads the .npy files of the nodes into `directory`, then deletes the job and returns it. Throws

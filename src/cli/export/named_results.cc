@@ -218,7 +218,8 @@ class PredictionFormatter {
   std::optional<NpyReader> scores_;
 };
 
-// Returns false, after a warning, if the dataset cannot be opened.
+}  // namespace
+
 bool try_write_id_files(const SavedJob& job, const std::filesystem::path& directory,
                         const std::filesystem::path& id_directory) {
   const std::vector<std::string> names = list_id_file_names(job.dataset);
@@ -242,8 +243,6 @@ bool try_write_id_files(const SavedJob& job, const std::filesystem::path& direct
   write_id_files(*dataset, directory);
   return true;
 }
-
-}  // namespace
 
 std::string format_csv_field(std::string_view text) {
   std::string field(text);

@@ -44,19 +44,6 @@ uint64_t read_varint(PieceDownload& download) {
   return ByteReader(bytes, "a results piece").read_varint();
 }
 
-template <typename Id>
-LargeVector<uint64_t> read_row_ids(PieceDownload& download, uint64_t byte_count) {
-  LargeVector<uint64_t> ids(byte_count / sizeof(Id));
-  for (size_t row = 0; row < ids.size();) {
-    const size_t end_row = std::min<size_t>(row + kTransferChunkBytes / sizeof(Id), ids.size());
-    const Bytes bytes = download.read_bytes((end_row - row) * sizeof(Id));
-    for (ByteReader reader(bytes, "a results piece"); row < end_row; ++row) {
-      ids[row] = reader.read_value<Id>();
-    }
-  }
-  return ids;
-}
-
 void copy_rows(PieceDownload& download, std::span<const uint64_t> row_ids, RowSorter& sorter) {
   const size_t rows_per_chunk = std::max<size_t>(kTransferChunkBytes / sorter.get_row_bytes(), 1);
   for (size_t first_row = 0; first_row < row_ids.size(); first_row += rows_per_chunk) {

@@ -5,6 +5,7 @@
 
 #include "checkpoint/checkpoint_directory.h"
 #include "cli/export/entry_replacement.h"
+#include "cli/export/node_embedding_files.h"
 #include "cli/export/node_results.h"
 #include "cli/json_files.h"
 #include "common/files.h"
@@ -19,8 +20,8 @@ std::set<std::string> list_result_names(bool is_of_training) {
   std::set<std::string> names(kNodeFileNames.begin(), kNodeFileNames.end());
   names.insert(kSummaryFileName);
   if (is_of_training) {
-    names.insert({kModelFileName, kBestModelFileName, kModelDescriptionFileName, kHistoryFileName,
-                  std::string(kExportedCheckpointName)});
+    names.insert({kModelFileName, kBestModelFileName, kNodeEmbeddingsFileName, kBestNodeEmbeddingsFileName,
+                  kModelDescriptionFileName, kHistoryFileName, std::string(kExportedCheckpointName)});
   }
   return names;
 }

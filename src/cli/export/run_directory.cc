@@ -14,6 +14,7 @@
 #include "cli/export/best_model.h"
 #include "cli/export/inference.h"
 #include "cli/export/job_report.h"
+#include "cli/export/node_embedding_files.h"
 #include "cli/export/node_results.h"
 #include "cli/export/staged_results.h"
 #include "cli/json_files.h"
@@ -280,6 +281,11 @@ nlohmann::json write_node_files(ApiClient& client, SavedJob job, const std::vect
                                 const ExportOptions& options, const std::filesystem::path& directory) {
   ResultSelection selection = options.selection;
   if (!job.manifest.is_final() && !selection.has_scores && !selection.has_embeddings) {
+    if (job.spec.config.node_embeddings > 0) {
+      job.dataset_location =
+          options.dataset_location.empty() ? job.dataset_location : options.dataset_location;
+      try_write_id_files(job, directory, options.id_directory);
+    }
     return nlohmann::json::object();
   }
   nlohmann::json metrics = nlohmann::json::object();
@@ -293,13 +299,15 @@ nlohmann::json write_node_files(ApiClient& client, SavedJob job, const std::vect
   selection.has_scores |= job.spec.config.output_scores;
   selection.has_embeddings |= job.spec.config.output_embeddings;
   const auto compute_results = [&] {
-    const InferenceRequest request{job.dataset_location,
-                                   job.dataset.checksum,
-                                   select_inference_worker_count(client, job),
-                                   fmt::format("export of job {}", job.job_id),
-                                   job.spec,
-                                   weights,
-                                   selection};
+    InferenceRequest request{job.dataset_location,
+                             job.dataset.checksum,
+                             select_inference_worker_count(client, job),
+                             fmt::format("export of job {}", job.job_id),
+                             job.spec,
+                             weights,
+                             selection};
+    request.node_embeddings =
+        copy_initial_embeddings(job.spec, directory / kNodeEmbeddingsFileName, directory.parent_path());
     metrics = get_saved_metrics(run_inference_on_either_dataset(client, request, options, directory).state);
   };
   if (has_saved_results && !has_outdated_embeddings) {
@@ -330,6 +338,9 @@ nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const
     write_file_atomically(
         directory / kBestModelFileName,
         encode_safetensors(job.spec, decode_weights(job.spec, job.state.best_weights()), input_description));
+  }
+  if (job.spec.config.node_embeddings > 0) {
+    download_node_embeddings(client, job, /*selects_best=*/options.selection.model == "best", directory);
   }
   write_json_file(directory / kModelDescriptionFileName, describe_model(job.spec));
   write_history(client, job, directory / kHistoryFileName, options.output_directory);

@@ -30,10 +30,6 @@ void read_direction_from_summary(const std::filesystem::path& weights_path, Data
   }
 }
 
-std::string compute_tensor_digest(ByteView file, const WeightsHeader& header) {
-  return encode_hex(compute_sha256(file.substr(header.data_offset)));
-}
-
 // Empty unless the summary beside the file describes it.
 nlohmann::json read_architecture_from_summary(const std::filesystem::path& weights_path,
                                               const std::string& digest) {
@@ -46,6 +42,10 @@ nlohmann::json read_architecture_from_summary(const std::filesystem::path& weigh
 }
 
 }  // namespace
+
+std::string compute_tensor_digest(ByteView file, const WeightsHeader& header) {
+  return encode_hex(compute_sha256(file.substr(header.data_offset)));
+}
 
 DatasetInfo read_input_description(const std::filesystem::path& weights_path) {
   const Bytes file = read_file(weights_path);

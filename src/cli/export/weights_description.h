@@ -6,8 +6,12 @@
 #include <string>
 
 #include "dataset/dataset.h"
+#include "model/export.h"
 
 namespace halograph {
+
+// The weights_digest of a safetensors file that this program wrote.
+std::string compute_tensor_digest(ByteView file, const WeightsHeader& header);
 
 // The inverse of format_input_description, from a safetensors file. For weights from another program, the
 // result has no names and no standardization. Its preparation is unrecorded, as the weights of release 0.1.0

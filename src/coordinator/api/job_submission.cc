@@ -245,6 +245,9 @@ void plan_submission(const Dataset& dataset, Submission& submission, LayoutCache
                   submission.upload.upload_weight_bytes(), byte_count);
     }
   }
+  if (submission.config.node_embeddings == 0 && std::ranges::any_of(manifest.pieces(), is_embeddings_piece)) {
+    throw_error(ErrorCode::kInvalidArgument, "the upload has node embeddings, but node_embeddings is 0");
+  }
   if (submission.config.steps > 0) {
     submission.notes = describe_unused_settings(make_model_spec(submission.config, info));
     std::ranges::move(describe_unused_exchange_settings(submission.config),

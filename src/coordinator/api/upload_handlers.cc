@@ -1,5 +1,7 @@
 // Uploads of a job's initial state. An upload's pieces go straight to two workers under the ID that its job
 // will have, so the job starts from them as from any checkpoint.
+#include <boost/algorithm/string/split.hpp>
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "checkpoint/manifest.h"
@@ -20,8 +22,8 @@ namespace {
 
 // With its replica lists, the manifest must fit in one transaction of the store.
 constexpr size_t kMaxManifestBytes = size_t{384} << 10;
-// The model, 1,000 caches, and the history of the longest job.
-constexpr int kMaxPieceCount = 1200;
+// The model, 1,000 caches, as many pieces of node embeddings, and the history of the longest job.
+constexpr int kMaxPieceCount = 2200;
 constexpr size_t kMaxArchitectureBytes = size_t{128} << 10;
 constexpr Generation kMaxGeneration = Generation{1} << 48;
 // Half of a client's default --retry-timeout, which does not grow with the failure timeout.
@@ -198,12 +200,40 @@ void write_upload_range(ApiCall& call, const std::string& upload_id, const Uploa
   }
 }
 
+// The query's node_embeddings lists CHECKSUM-BYTE_COUNT for each of the pieces that the client will send.
+void add_embeddings_pieces(const ApiCall& call, proto::Manifest& manifest) {
+  const auto entry = call.get_request().query.find("node_embeddings");
+  if (entry == call.get_request().query.end()) {
+    return;
+  }
+  std::vector<std::string> items;
+  boost::split(items, entry->second, [](char character) { return character == ','; });
+  for (uint32_t index = 0; index < items.size(); ++index) {
+    const std::string& item = items[index];
+    const size_t separator = item.find('-');
+    uint64_t byte_count = 0;
+    const char* end = item.data() + item.size();
+    if (separator == std::string::npos ||
+        std::from_chars(item.data() + separator + 1, end, byte_count).ptr != end ||
+        byte_count <= kPieceHeaderBytes) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "node_embeddings has {:?}, expected a piece's checksum, a hyphen and its byte count", item);
+    }
+    proto::Piece& piece = *manifest.add_pieces();
+    piece.set_name(get_embeddings_piece_name(index));
+    piece.set_checksum(item.substr(0, separator));
+    piece.set_byte_count(byte_count);
+    validate_piece(piece);
+  }
+}
+
 std::string upload_model_state(ApiCall& call) {
   const Bytes& body = call.get_request().body;
   const UploadedWeights weights = describe_uploaded_weights(body);
   const EncodedPiece encoded = describe_payload(kModelPieceName, /*step=*/0, /*generation=*/0, body);
   proto::Manifest manifest;
   *manifest.add_pieces() = encoded.piece;
+  add_embeddings_pieces(call, manifest);
   std::string upload_id = register_upload(call, std::move(manifest), weights);
   write_upload_range(call, upload_id, find_upload_targets(call, upload_id, encoded.piece.name()), 0,
                      {encoded.header, body});

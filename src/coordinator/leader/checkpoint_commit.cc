@@ -5,6 +5,7 @@
 #include "checkpoint/manifest.h"
 #include "common/error.h"
 #include "coordinator/leader/cancellation.h"
+#include "coordinator/leader/data_availability.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/metadata_replication.h"
@@ -149,9 +150,7 @@ void advance_save(ClusterState& state, Job& job) {
 
 // No job succeeds while its weights or results are unreadable.
 void advance_success(ClusterState& state, Job& job) {
-  if (has_missing_piece(job) ||
-      state.replicas.get_piece_holders(job.record.job_id(), *find_piece(*job.manifest, kModelPieceName))
-          .empty()) {
+  if (has_missing_piece(job) || !has_live_parameters(state, job, *job.manifest)) {
     job.generation.further_replica_deadline = kNoDeadline;
     return;
   }

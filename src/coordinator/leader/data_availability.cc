@@ -32,6 +32,10 @@ std::string_view describe_alternative(const proto::Piece& piece) {
   if (piece.name() == kModelPieceName) {
     return "without its weights, the job continues only from an export or archive, with submit --resume-from";
   }
+  if (is_embeddings_piece(piece)) {
+    return "without its node embeddings, the job continues only from an export or archive, with submit "
+           "--resume-from";
+  }
   if (is_history_piece(piece)) {
     return "export --recent-history omits the history pieces";
   }
@@ -63,7 +67,7 @@ DataAvailability compute_piece_availability(const ClusterState& state, const Job
   }
   // A holder leaves the replica list once it is down and enough others are live, but it keeps its file.
   if (const std::vector<std::string> names = list_absent_workers(state);
-      !names.empty() && (get_replica_policy(piece).is_irreplaceable || piece.replicas().empty())) {
+      !names.empty() && (!is_recomputable_piece(piece) || piece.replicas().empty())) {
     return make_availability(
         DataState::kUnavailable,
         fmt::format("no live worker holds it, and only the workers {} may have a replica; start "
@@ -71,6 +75,12 @@ DataAvailability compute_piece_availability(const ClusterState& state, const Job
                     format_worker_names(names)));
   }
   return make_availability(DataState::kLost, "its holders were removed, or have returned without it");
+}
+
+bool has_live_parameters(const ClusterState& state, const Job& job, const proto::Manifest& manifest) {
+  return std::ranges::none_of(manifest.pieces(), [&](const proto::Piece& piece) {
+    return is_parameter_piece(piece) && state.replicas.get_piece_holders(job.record.job_id(), piece).empty();
+  });
 }
 
 DataAvailability compute_job_availability(const ClusterState& state, const Job& job) {
@@ -83,7 +93,7 @@ DataAvailability compute_job_availability(const ClusterState& state, const Job& 
     if (!state.replicas.get_piece_holders(job.record.job_id(), piece).empty()) {
       continue;
     }
-    if (piece.name() == kModelPieceName) {
+    if (is_parameter_piece(piece)) {
       return compute_piece_availability(state, job, piece);
     }
     // A lost history piece matters more than one that can be recomputed.

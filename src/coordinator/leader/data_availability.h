@@ -30,4 +30,7 @@ DataAvailability compute_piece_availability(const ClusterState& state, const Job
 // Of the job's saved checkpoint; kAvailable without one.
 DataAvailability compute_job_availability(const ClusterState& state, const Job& job);
 
+// Whether live workers hold the model and all node embeddings of `manifest`.
+bool has_live_parameters(const ClusterState& state, const Job& job, const proto::Manifest& manifest);
+
 }  // namespace halograph

@@ -7,6 +7,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/retention.h"
 #include "coordinator/leader/cancellation.h"
+#include "coordinator/leader/data_availability.h"
 #include "coordinator/leader/download_leases.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
@@ -75,6 +76,27 @@ std::vector<proto::Member> list_restore_sources(const ClusterState& state, const
   return sources;
 }
 
+// One partition reads each piece: its block's if the block map is the same. The workers pass other rows on.
+std::vector<const proto::Piece*> select_embeddings_pieces(const proto::Manifest& manifest,
+                                                          const proto::Assignment& assignment) {
+  std::vector<const proto::Piece*> pieces;
+  if (std::ranges::none_of(manifest.pieces(), is_embeddings_piece)) {
+    return pieces;
+  }
+  const proto::PartitionMap& map = assignment.partition_map();
+  const auto placement = is_same_block_map(manifest.partition_map(), map)
+                             ? get_block_partitions(decode_partition_map(map))
+                             : std::vector<PartitionId>();
+  for (const proto::Piece& piece : manifest.pieces()) {
+    if (const std::optional<uint32_t> index = find_embeddings_index(piece);
+        index && (*index < placement.size() ? placement[*index] : *index % map.partition_count()) ==
+                     assignment.partition()) {
+      pieces.push_back(&piece);
+    }
+  }
+  return pieces;
+}
+
 // Lists only the pieces that this partition reads, or repeats in its receipts.
 void add_restore_manifest(const ClusterState& state, const Job& job, proto::Assignment& assignment) {
   proto::Manifest& manifest = *assignment.mutable_restore_manifest();
@@ -90,6 +112,7 @@ void add_restore_manifest(const ClusterState& state, const Job& job, proto::Assi
         replace_automatic_numbers(parse_job_config(nlohmann::json::parse(saved)), job.config));
   }
   std::vector<const proto::Piece*> pieces = {find_piece(*job.manifest, kModelPieceName)};
+  std::ranges::copy(select_embeddings_pieces(*job.manifest, assignment), std::back_inserter(pieces));
   if (job.record.restores_caches()) {
     assignment.set_restores_same_partition_map(
         is_same_block_map(job.manifest->partition_map(), assignment.partition_map()));
@@ -223,9 +246,7 @@ void add_repairs(const ClusterState& state, const Job& job, const Worker& worker
 bool may_delete_obsolete_files(const ClusterState& state, const Job& job) {
   const proto::Manifest* saved = get_saved_manifest(job);
   return (job.record.revoked_commits().empty() || is_index_confirmed(state, job.manifest_index)) &&
-         (saved == nullptr ||
-          !state.replicas.get_piece_holders(job.record.job_id(), *find_piece(*saved, kModelPieceName))
-               .empty());
+         (saved == nullptr || has_live_parameters(state, job, *saved));
 }
 
 proto::Retention make_retention(const ClusterState& state, const Job& job) {

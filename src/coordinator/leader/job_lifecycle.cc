@@ -162,19 +162,20 @@ RestorePlan plan_piece_restore(const ClusterState& state, const Job& job, const 
   const bool needs_caches = is_replay(job.record);
   bool is_cache_lost = !needs_caches && has_undeliverable_cache(job);
   for (const proto::Piece& piece : job.manifest->pieces()) {
-    const bool is_model = piece.name() == kModelPieceName;
-    if ((!is_model && !(plan.restores_caches && is_cache_piece(piece))) ||
+    const bool is_required = is_parameter_piece(piece);
+    if ((!is_required && !(plan.restores_caches && is_cache_piece(piece))) ||
         !state.replicas.get_piece_holders(job.record.job_id(), piece).empty()) {
       continue;
     }
     const std::vector<std::string> absent_holders = list_absent_holders(state, job, piece);
     const std::string error = fmt::format("no live worker holds piece {} of step {}; waiting for [{}]",
                                           piece.name(), piece.step(), fmt::join(absent_holders, ", "));
-    if (is_model) {
-      return {absent_holders.empty() ? fmt::format("every replica of the weights of step {} is lost; submit "
-                                                   "with --resume-from if an export or archive exists",
-                                                   piece.step())
-                                     : error};
+    if (is_required) {
+      return {absent_holders.empty()
+                  ? fmt::format("every replica of the {} of step {} is lost; submit "
+                                "with --resume-from if an export or archive exists",
+                                is_embeddings_piece(piece) ? "node embeddings" : "weights", piece.step())
+                  : error};
     }
     is_cache_lost |=
         absent_holders.empty() || !(may_wait || needs_caches || has_recently_lost_holder(state, job, piece));

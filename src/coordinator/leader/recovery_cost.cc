@@ -17,7 +17,8 @@ namespace {
 // Whether a recovery loses at most the steps since a keyframe, however old the saved step is.
 bool do_survivors_keep_steps(const ClusterState& state, const Job& job) {
   const ExchangeScheme scheme = select_exchange_scheme(job.config);
-  if ((scheme != ExchangeScheme::kExact && scheme != ExchangeScheme::kCorrected) || is_replay(job.record)) {
+  if ((scheme != ExchangeScheme::kExact && scheme != ExchangeScheme::kCorrected) || is_replay(job.record) ||
+      job.config.node_embeddings > 0) {
     return false;
   }
   for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
@@ -39,7 +40,8 @@ bool would_survivors_save(const Job& job, bool changes_block_map) {
         job.manifest->generation() < job.record.generation()) ||
        (job.record.totals().last_cache_rebuild_generation() == job.manifest->generation() &&
         std::ranges::none_of(job.manifest->pieces(), is_cache_piece)));
-  return changes_block_map || job.record.summary().is_fresh() || lacks_saved_caches;
+  return job.config.node_embeddings == 0 &&
+         (changes_block_map || job.record.summary().is_fresh() || lacks_saved_caches);
 }
 
 Step predict_survivor_step(const Job& job, bool changes_block_map) {
@@ -47,7 +49,7 @@ Step predict_survivor_step(const Job& job, bool changes_block_map) {
   if (would_survivors_save(job, changes_block_map)) {
     return step;
   }
-  if (select_exchange_scheme(job.config) != ExchangeScheme::kCorrected) {
+  if (select_exchange_scheme(job.config) != ExchangeScheme::kCorrected || job.config.node_embeddings > 0) {
     return 0;
   }
   while (reads_corrected_caches(job.config, step)) {

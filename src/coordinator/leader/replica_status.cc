@@ -175,7 +175,8 @@ uint64_t compute_copy_reserve(const ClusterState& state, const Job& job, const p
   const bool is_awaited_history = is_history_piece(piece) && job.record.is_generation_running() &&
                                   worker.info.name() == get_member_name(job, 0);
   const ReplicaPolicy policy = get_replica_policy(piece);
-  const bool lacks_second_replica = policy.is_irreplaceable && !spans_machines(holders, kSavedMachineCount);
+  const bool lacks_second_replica =
+      !is_recomputable_piece(piece) && !spans_machines(holders, kSavedMachineCount);
   if ((!is_saved && !is_file_safe(state, holders)) || is_awaited_history || lacks_second_replica) {
     return 0;
   }

@@ -21,9 +21,8 @@ bool is_results_piece(const proto::Piece& piece) { return !is_restorable_piece(p
 
 // A job without a saved checkpoint can start again, unless it has started from an upload.
 bool is_previous_step_restorable(const ClusterState& state, const Job& job) {
-  return job.previous_manifest
-             ? !get_holders(state, job, *find_piece(*job.previous_manifest, kModelPieceName)).empty()
-             : job.record.has_saved_summary();
+  return job.previous_manifest ? has_live_parameters(state, job, *job.previous_manifest)
+                               : job.record.has_saved_summary();
 }
 
 // No step needs a history piece, so it is required only while the save would delete its records' other copy.
@@ -34,7 +33,7 @@ bool is_required_for_save(const ClusterState& state, const Job& job, const proto
 
 // Whether the piece can be recomputed, has no live holder, and was last known to be on enough machines.
 bool is_saved_on_absent_holders(const ClusterState& state, const Job& job, const proto::Piece& piece) {
-  if (get_replica_policy(piece).is_irreplaceable || !get_holders(state, job, piece).empty()) {
+  if (!is_recomputable_piece(piece) || !get_holders(state, job, piece).empty()) {
     return false;
   }
   Holders holders = list_absent_replicas(state, job, piece);
@@ -136,13 +135,13 @@ void resolve_missing_pieces(ClusterState& state, Job& job) {
     return;
   }
   const proto::Piece& piece = *std::ranges::min_element(pieces, {}, [](const proto::Piece& candidate) {
-    return std::pair(!get_replica_policy(candidate).is_irreplaceable, is_cache_piece(candidate));
+    return std::pair(is_recomputable_piece(candidate), is_cache_piece(candidate));
   });
   const bool is_lost = compute_piece_availability(state, job, piece).state == DataState::kLost;
   const bool is_overdue = has_lasted(state, job.missing_piece_time, timeouts.grace_period);
   const bool is_running = job.record.is_generation_running();
   const bool is_later_generation = job.record.generation() > job.manifest->generation();
-  if (get_replica_policy(piece).is_irreplaceable) {
+  if (!is_recomputable_piece(piece)) {
     // After a rollback of the store, the step may have been reported as saved, so its holders are awaited.
     const bool may_give_up_holders = is_job_unfinished(job) && !job.record.is_saved_step_unknown();
     if (is_previous_step_restorable(state, job) && (is_lost || (is_overdue && may_give_up_holders))) {

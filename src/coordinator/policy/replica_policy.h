@@ -16,7 +16,8 @@ struct ReplicaPolicy {
   bool is_irreplaceable = false;
 };
 
-// Caches and results are large, and follow from the model and the dataset.
+// Caches and results are large, and follow from the model and the dataset. Node embeddings do not follow, but
+// are as large, so they are placed alike.
 constexpr ReplicaPolicy kRecomputablePolicy;
 // Models, history pieces and manifests are small.
 constexpr ReplicaPolicy kIrreplaceablePolicy{.machine_count = 5, .is_irreplaceable = true};

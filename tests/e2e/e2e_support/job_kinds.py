@@ -29,6 +29,11 @@ JOB_KINDS: dict[str, tuple[str, dict[str, Any], dict[str, Any] | None]] = {
     "captured links": ("links", {}, None),
     "captured fine-tuned": ("scaled classes", {}, {}),
     "captured standardized": ("classes", {"standardize": "auto"}, {"standardize": "on"}),
+    "node embeddings": (
+        "classes",
+        {"node_embeddings": 3, "guard": "on", "correction": "on", "wire_bits": "auto"},
+        None,
+    ),
     "forecast": ("series", {"staleness": 8}, None),
     "corrected forecast": (
         "series",

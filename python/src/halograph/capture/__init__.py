@@ -21,11 +21,11 @@ def export_model(
     """Writes the computation and the present weights of `module`, for the job setting `model`.
 
     The parameters of `module.forward` select `x`, `edge_index`, `edge_weight`, `edge_attr`, `series`,
-    `series_mask` and `time_features` of the `Data` object `example_data`. `loss(scores, labels)` or
-    `loss(scores, labels, sample_weights)` returns one value per row. If there are more scores than targets,
-    `prediction_columns` has the score that predicts each target, by default its median or mean. Raises
-    UnsupportedModelError unless the program has the module's outputs and gradients on a generated graph.
-    Needs the extra `torch`.
+    `series_mask`, `time_features` and `node_embeddings` of the `Data` object `example_data`. A job trains the
+    last, so only their width matters. `loss(scores, labels)` or `loss(scores, labels, sample_weights)`
+    returns one value per row. If there are more scores than targets, `prediction_columns` has the score that
+    predicts each target, by default its median or mean. Raises UnsupportedModelError unless the program has
+    the module's outputs and gradients on a generated graph. Needs the extra `torch`.
     """
     require_local_path("output_directory", output_directory)
     from .export import capture_model, write_model

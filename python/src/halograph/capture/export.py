@@ -109,7 +109,8 @@ def record_on_graph(
             ) from error
         raise UnsupportedModelError(
             f"the module fails on a generated graph of {graph.node_count} nodes. It must "
-            "run on any graph, so it can have neither a cached graph (cached=True) nor a parameter per node. "
+            "run on any graph, so it can have neither a cached graph (cached=True) nor a parameter per node "
+            "other than the input node_embeddings. "
             f"{type(error).__name__}: {error}{location}"
         ) from error
 
@@ -223,7 +224,8 @@ def capture_model(
 ) -> str:
     """Returns the text of the verified program."""
     inputs = list_inputs(example_data)
-    for name in ["series" if "series" in inputs else "x", "edge_index", *([] if loss is None else ["y"])]:
+    node_input_name = next((name for name in ("series", "node_embeddings") if name in inputs), "x")
+    for name in [node_input_name, "edge_index", *([] if loss is None else ["y"])]:
         if getattr(example_data, name, None) is None:
             raise UnsupportedModelError(
                 f"example_data has no attribute {name}, expected a Data object with it"

@@ -46,6 +46,7 @@ ROW_FUNCTIONS: dict[str, Callable[..., Tensor]] = {
 # The attribute of `Data` that each input operator reads.
 INPUT_NAMES = {
     "features": "x",
+    "node_embeddings": "node_embeddings",
     "labels": "y",
     "sample_weights": "sample_weight",
     "edge_features": "edge_attr",

@@ -239,7 +239,8 @@ class Recorder:
         tensor_bits: list[int] = []
         for operator, _, _, indices, attributes in builder.values:
             reads_nodes.append(
-                operator in ("features", "series") or any(reads_nodes[index] for index in indices)
+                operator in ("features", "node_embeddings", "series")
+                or any(reads_nodes[index] for index in indices)
             )
             tensor_bits.append(1 << int(attributes[0]) if operator == "tensor" else 0)
             for index in indices:

@@ -13,6 +13,7 @@ from ..errors import UnsupportedModelError
 # The domains of the example's attributes that `forward` may select, apart from edge_index.
 INPUT_DOMAINS = {
     "x": "node",
+    "node_embeddings": "node",
     "edge_weight": "edge",
     "edge_attr": "edge",
     "series": "node",
@@ -105,6 +106,9 @@ def generate_sample_graphs(
             for name in list_inputs(example_data)
             if INPUT_DOMAINS[name] in row_counts
         }
+        if "node_embeddings" in tensors:
+            # A job trains them, so the example gives only their shape.
+            tensors["node_embeddings"] = torch.randn(tensors["node_embeddings"].shape, requires_grad=True)
         if has_labels:
             tensors["y"] = sample_rows(example_data, "y", node_count)
             tensors["sample_weight"] = torch.rand(node_count) + 0.5
@@ -118,7 +122,9 @@ def generate_sample_graphs(
 def select_example_subgraph(example_data: Any, max_node_count: int) -> SampleGraph:
     """Returns the example's first nodes, with at most as many of the first edges among them."""
     inputs = list_inputs(example_data)
-    node_count = min(len(inputs["x"] if "x" in inputs else inputs["series"]), max_node_count)
+    node_count = min(
+        next(len(inputs[name]) for name in inputs if INPUT_DOMAINS[name] == "node"), max_node_count
+    )
     edge_index = example_data.edge_index.cpu().long()
     edges = (edge_index < node_count).all(dim=0).nonzero().flatten()[:max_node_count]
     indices = {"node": torch.arange(node_count), "edge": edges}

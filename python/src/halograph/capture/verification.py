@@ -56,21 +56,25 @@ def verify_recording(recording: Recording) -> None:
     output = recording.outputs["training", name]
     if not output.requires_grad:
         raise UnsupportedModelError(f"the {name} depend on no trainable parameter")
-    indices = [index for index, entry in enumerate(program["tensors"]) if "trainable" in entry]
+    # By name, each trained tensor of the module and that of the program.
+    trained = {
+        entry["key"]: (final, initial)
+        for entry, initial, final in zip(program["tensors"], tensors, recording.final_tensors, strict=True)
+        if "trainable" in entry
+    }
+    if (embeddings := recording.graph.tensors.get("node_embeddings")) is not None:
+        trained["data.node_embeddings"] = (embeddings, embeddings)
     direction = torch.randn(output.numel(), generator=torch.Generator().manual_seed(0))
-    expected_gradients = compute_gradients(
-        output, direction, [recording.final_tensors[index] for index in indices]
-    )
+    expected_gradients = compute_gradients(output, direction, [pair[0] for pair in trained.values()])
     gradients = compute_gradients(
-        values[program["training"][name]], direction, [tensors[index] for index in indices]
+        values[program["training"][name]], direction, [pair[1] for pair in trained.values()]
     )
     # The gradient of a bias before a batch normalization consists of rounding errors.
     min_norm = 1e-3 * max(
         1e-6, *(float(torch.linalg.vector_norm(gradient.to_dense())) for gradient in expected_gradients)
     )
-    for index, actual, expected in zip(indices, gradients, expected_gradients, strict=True):
-        subject = f"the gradient of {program['tensors'][index]['key']}"
-        require_close(subject, actual, expected, min_norm)
+    for key, actual, expected in zip(trained, gradients, expected_gradients, strict=True):
+        require_close(f"the gradient of {key}", actual, expected, min_norm)
 
 
 def require_standard_gradients(recording: Recording) -> None:

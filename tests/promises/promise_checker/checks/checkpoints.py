@@ -70,7 +70,7 @@ def find_checkpoints(job: JobEvidence, tolerance: float) -> list[SavedCheckpoint
     return checkpoints
 
 
-def check_manifests(checkpoint: SavedCheckpoint, report: Report) -> None:
+def check_manifests(checkpoint: SavedCheckpoint, has_node_embeddings: bool, report: Report) -> None:
     contents = {
         (manifest["generation"], *sorted((p["name"], p["step"], p["checksum"]) for p in pieces))
         for manifest in checkpoint.manifests
@@ -81,6 +81,10 @@ def check_manifests(checkpoint: SavedCheckpoint, report: Report) -> None:
     expected_names = {"model"}
     for kind in ("cache", "results"):
         expected_names |= {f"{kind}-{index}" for index in range(sum(n.startswith(kind) for n in names))}
+    if has_node_embeddings:
+        # Such a job saves every step with a cache piece for each block, unless a fault has taken those.
+        block_count = max(sum(name.startswith(kind) for name in names) for kind in ("cache", "embeddings"))
+        expected_names |= {f"embeddings-{index}" for index in range(max(block_count, 1))}
     report.check_promise(
         Promise.CONSISTENT_MANIFEST,
         len(contents) == 1
@@ -327,7 +331,7 @@ def check_checkpoints(evidence: Evidence, holdings: Holdings, report: Report) ->
     for job in evidence.jobs.values():
         check_final_replicas(evidence, holdings, job, report)
         for checkpoint in find_checkpoints(job, evidence.clock_tolerance):
-            check_manifests(checkpoint, report)
+            check_manifests(checkpoint, job.submission["config"].get("node_embeddings", 0) > 0, report)
             check_survivor_checkpoint(evidence, holdings, job, checkpoint, report)
             if job.submission["role"] == "disturbed":
                 replica_checker.check_checkpoint(checkpoint)

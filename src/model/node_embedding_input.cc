@@ -1,0 +1,61 @@
+#include "model/node_embedding_input.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace halograph {
+
+NodeEmbeddingInput::NodeEmbeddingInput(const ModelSpec& spec, ProgramRunner& runner)
+    : program_(*spec.program), runner_(runner), width_(spec.config.node_embeddings) {}
+
+void NodeEmbeddingInput::load_values(std::span<const float> values) {
+  check_invariant(values.size() == get_nodes().size() * width_, "each owned node has an embedding");
+  for (size_t instance = 0; instance < runner_.get_instance_count(); ++instance) {
+    if (const auto rows = runner_.find_input(program::Opcode::kNodeEmbeddings, instance)) {
+      runner_.get_scheduler().run_tiles(get_rows(), [&](const Tile& tile) {
+        for (size_t row = tile.get_rows().begin; row < tile.get_rows().end; ++row) {
+          std::copy_n(&values[row * width_], width_, rows->get_row(row));
+        }
+      });
+    }
+  }
+}
+
+void NodeEmbeddingInput::add_gradient(size_t instance_index, bool is_first) {
+  const MatrixView rows =
+      runner_.get_output(program_.training_schedule, program_.node_embedding_gradient, instance_index);
+  gradient_.resize(get_nodes().size() * width_);
+  runner_.get_scheduler().run_tiles(get_rows(), [&](const Tile& tile) {
+    for (size_t row = tile.get_rows().begin; row < tile.get_rows().end; ++row) {
+      const std::span terms(rows.get_row(row), width_);
+      float* sums = &gradient_[row * width_];
+      if (is_first) {
+        std::ranges::copy(terms, sums);
+      } else {
+        std::transform(terms.begin(), terms.end(), sums, sums, std::plus());
+      }
+    }
+  });
+}
+
+double NodeEmbeddingInput::divide_gradient(double divisor) {
+  TileScheduler& scheduler = runner_.get_scheduler();
+  const auto factor = static_cast<float>(1 / divisor);
+  std::vector<double> chunk_sums(scheduler.get_chunk_count());
+  scheduler.run_tiles(get_rows(), [&](Tile tile) {
+    // A sum per column can be vectorized.
+    const std::span<float> squares = tile.allocate_values<float>(width_);
+    std::ranges::fill(squares, 0);
+    for (size_t row = tile.get_rows().begin; row < tile.get_rows().end; ++row) {
+      float* values = &gradient_[row * width_];
+      for (size_t column = 0; column < squares.size(); ++column) {
+        values[column] *= factor;
+        squares[column] += values[column] * values[column];
+      }
+    }
+    chunk_sums[tile.get_chunk_index()] += std::accumulate(squares.begin(), squares.end(), 0.0);
+  });
+  return std::accumulate(chunk_sums.begin(), chunk_sums.end(), 0.0);
+}
+
+}  // namespace halograph
