@@ -1,6 +1,6 @@
 # The accuracy gate
 
-**Neither run passed, so `auto` keeps the guard.** The misses resemble those of slightly perturbed exact runs.
+**The third run passed, so large jobs use corrected rows and the mixed format.** The first two failed, with misses like those of slightly perturbed exact runs. Between them, jobs got averaged weights, and the classification of earlier steps changed.
 
 ## The question
 
@@ -242,3 +242,56 @@ A first version let a deviation at any step excuse the result too. A review by a
 - If a cell fails, the remedy is a tighter bound or an exact default, and not a fourth reading.
 
 One run of the lab's model takes 80 core-minutes and the cell needs 110 of them, so the matrix runs on about 60 machines with 8 cores.
+
+### Results
+
+**It passed.** It took 342 core-hours on Zen 4 machines, with the arithmetic of commit a05cc69a. Of the 990 runs, 143 were repeated on a second machine, and all of those gave the same scores.
+
+| Cell | Reference | Chaotic | Jobs | Mean final gap | Worst gap: final, any step | Misses: final, any step | Controls | Mean final gap | Worst gap: final, any step | Misses: final, any step |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| road 1000k main | 95.3 |  | 5 | -0.01 | -0.06, -0.16 | 0, 0 | 0 |  |  |  |
+| road 1000k whitened | 96.4 |  | 3 | -0.01 | -0.03, -0.05 | 0, 0 | 0 |  |  |  |
+| road 1000k main-256-blocks | 95.2 |  | 2 | -0.03 | -0.05, -0.14 | 0, 0 | 0 |  |  |  |
+| power-law 1000k main | 68.6 |  | 3 | +0.02 | -0.02, -0.46 | 0, 0 | 0 |  |  |  |
+| distant-signal 1000k dropout | 73.5 |  | 3 | +0.03 | -0.01, -0.05 | 0, 0 | 0 |  |  |  |
+| proximity-links 1000k sage | 95.7 |  | 3 | -0.01 | -0.08, -0.93 | 0, 0 | 0 |  |  |  |
+| road-series 1000k sage | 70.3 |  | 2 | +3.02 | -0.10, -0.10 | 0, 0 | 0 |  |  |  |
+| outliers 1000k normalized | 62.1 |  | 2 | +0.22 | +0.13, -0.14 | 0, 0 | 0 |  |  |  |
+| distant-signal 1000k gat | 49.2 |  | 2 | +0.30 | +0.24, -0.05 | 0, 0 | 0 |  |  |  |
+| road-wide 1000k lab | 92.7 | result, earlier steps | 20 | -0.07 | -1.75, -2.21 | 1, 6 | 60 | +0.13 | -2.06, -5.97 | 5, 17 |
+| road 1000k gcn-16 | 68.4 | result, earlier steps | 20 | +0.08 | -0.12, -9.08 | 0, 3 | 30 | +1.88 | -1.01, -10.54 | 1, 9 |
+| road 1000k gcn-16-pre-norm | 70.0 |  | 3 | +0.28 | -0.02, -0.07 | 0, 0 | 10 | +0.09 | -0.09, -0.63 | 0, 0 |
+| heterophily 1000k captured | 78.3 |  | 2 | +0.41 | +0.21, -0.06 | 0, 0 | 0 |  |  |  |
+| faint-direction 1000k sage | 96.5 | result, earlier steps | 20 | +1.85 | +0.37, -3.04 | 0, 10 | 30 | -0.19 | -2.99, -5.50 | 7, 29 |
+| faint-column 1000k unscaled | 98.7 | earlier steps | 20 | +0.39 | -0.02, -1.43 | 0, 1 | 30 | +0.04 | -0.86, -4.64 | 0, 19 |
+| plateau 1000k sage | 93.0 | result, earlier steps | 20 | -5.81 | -49.48, -50.10 | 3, 12 | 30 | -0.44 | -29.90, -50.08 | 5, 20 |
+| outliers 1000k unscaled | 59.2 | result, earlier steps | 20 | +0.05 | -0.58, -0.58 | 0, 0 | 30 | -0.10 | -1.09, -1.09 | 1, 2 |
+| skewed-targets 1000k sage | 88.9 | result, earlier steps | 20 | +0.35 | -1.95, -2.41 | 2, 4 | 30 | -0.41 | -5.05, -12.57 | 6, 18 |
+| rare-tags 1000k sage | 53.5 | result, earlier steps | 20 | +0.77 | -5.81, -5.81 | 3, 19 | 30 | +0.24 | -5.22, -18.06 | 8, 30 |
+| heterophily 1000k gin | 41.4 | result, earlier steps | 20 | +0.44 | -0.30, -2.69 | 0, 4 | 30 | -0.17 | -2.30, -5.07 | 5, 22 |
+| road-edges 1000k sage | 93.7 | earlier steps | 20 | -0.05 | -0.50, -2.07 | 0, 5 | 30 | -0.29 | -3.92, -8.07 | 2, 26 |
+| paris 1000k layer-norm | 39.0 | result, earlier steps | 20 | +0.73 | -0.82, -1.09 | 0, 1 | 30 | +0.27 | -2.22, -5.26 | 2, 22 |
+
+| Over a point behind, where chaotic | Jobs | Controls of the same seeds |
+|---|---|---|
+| Results | 5.0% | 10.8% |
+| Earlier steps | 7.6% | 13.9% |
+
+These are all misses of results in the 20 judged seeds. The lab's model has 40 controls, and the other cells 20.
+
+| Cell | Jobs | Controls |
+|---|---|---|
+| road-wide 1000k lab | -1.75 | -2.06, -1.61, -1.49 |
+| plateau 1000k sage | **-49.48, -48.68, -46.65** | -29.90, -18.79, -3.14, -1.80 |
+| skewed-targets 1000k sage | -1.95, -1.07 | -5.05, -1.34, -1.17 |
+| rare-tags 1000k sage | -5.81, -1.97, -1.61 | -5.22, -1.94, -1.04 |
+| faint-direction 1000k sage | | -1.34, -1.28, -1.20 |
+| heterophily 1000k gin | | -1.60, -1.37, -1.19 |
+| road-edges 1000k sage, whose result is not chaotic | | -3.92, -2.04 |
+| paris 1000k layer-norm | | -2.22, -1.97 |
+
+- **The plateau is the doubtful cell.** Its mean gap of -5.8 is not significant (t = -1.37), and the rule counts misses without their size. But 5 of 20 jobs were still on the plateau at step 600, against 3 of 30 references and 2 of 30 controls.
+- **The lab's model has no lag:** its mean gap is -0.07, with a standard error of 0.16.
+- **Exact training would have failed this run,** by two controls of `road-edges`.
+- **Weak evidence:** the calm cells have 2 to 5 seeds. Both deep GCNs ran on the calmest graph and reach only 70%. The lab's model ended at step 300, where it still rises, and not at the default of 400. The job is judged on the validation split too, by which it chooses between its two sets of weights.
+- **Not covered:** batches of nodes or pairs, typed graphs, node embeddings, `int16`, and any size below 1 million nodes.

@@ -18,7 +18,7 @@ The guard is deleted, with its evidence, alarms, speculation, damping and choice
 | Damping | No | It changes the training itself, and [could cost accuracy](damping-costs-generalization.md). It was not measured with corrected rows |
 | The best model of a job that ends in a spike | No | A small job would differ from `--staleness 0`. A warning names the remedy instead |
 
-[The gate](accuracy-gate.md#the-second-run-averaged-weights) has the choice of the span, and the two runs of the matrix, both of which failed.
+[The gate](accuracy-gate.md#the-second-run-averaged-weights) has the choice of the span, and the three runs of the matrix, of which the last passed.
 
 ## Where `auto` is resolved
 
