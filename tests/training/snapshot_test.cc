@@ -74,7 +74,7 @@ TEST(BackgroundSnapshotTest, RestoringDenoisedRowsChangesNothing) {
 TEST(BackgroundSnapshotTest, RestoringOrExtendingAJobWithDelayCompensationChangesNoWeight) {
   const MemoryGraph graph = make_memory_graph(300);
   JobConfig config = {
-      .hidden = 16, .steps = 160, .learning_rate = 0.2, .exchange = "background", .synchronous_steps = 8};
+      .hidden = 16, .steps = 160, .learning_rate = 0.4, .exchange = "background", .synchronous_steps = 8};
   std::vector<Step> compensated_steps;
   const auto record_gain = [&](Trainer& trainer, Transport& transport) {
     const proto::ModelState& state = trainer.get_model_state();

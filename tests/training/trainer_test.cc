@@ -181,7 +181,8 @@ TEST(TrainerTest, HugeFeaturesNeedNoRepeatedPassInTheIntegerFormats) {
 
     EXPECT_TRUE(std::ranges::all_of(outcome.state.history(), &proto::StepRecord::has_correction));
     EXPECT_EQ(outcome.get_losses()[0] != expected_losses[0], has_integer_strips());
-    EXPECT_NEAR(outcome.get_losses().back() / expected_losses.back(), 1, 0.01) << precision;
+    // The last losses are near 0, where their ratio says nothing.
+    EXPECT_NEAR(outcome.get_losses()[2] / expected_losses[2], 1, 0.01) << precision;
   }
 }
 
