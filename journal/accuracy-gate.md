@@ -295,3 +295,7 @@ These are all misses of results in the 20 judged seeds. The lab's model has 40 c
 - **Exact training would have failed this run,** by two controls of `road-edges`.
 - **Weak evidence:** the calm cells have 2 to 5 seeds. Both deep GCNs ran on the calmest graph and reach only 70%. The lab's model ended at step 300, where it still rises, and not at the default of 400. The job is judged on the validation split too, by which it chooses between its two sets of weights.
 - **Not covered:** batches of nodes or pairs, typed graphs, node embeddings, `int16`, and any size below 1 million nodes.
+
+### Does the approximation prolong a plateau?
+
+The question, written before the run: with 100 further seeds of that cell, are jobs on the plateau at step 600 more often than references and controls?

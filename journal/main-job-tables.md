@@ -204,3 +204,11 @@ The same method, with 508 blocks and about 47 steps per route. A step had two ro
 Keeping slow workers out of the relays gains 16%, and choosing the best ones at most 4% more by the means, so the first row stays. All-reduce slices on each group's best three workers took 23 ms after the last entry, against 16.
 
 **A wrong guess:** the second round takes about 45 ms, so one round should have gained that even with up to three times the rows. The whole job then took 92 s and 66 GB, because each of 508 blocks sends its part of every hub to all others. The limit stays at twice the rows. Summing a hub's parts in the relays would remove those rows.
+
+## With the new defaults
+
+**Question:** how long does the main job take on 64 machines with its defaults, once hubs' parts are summed in the relays and the kernels are faster? What does each change gain, and what does a destroyed machine cost?
+
+## A billion nodes
+
+**Question:** does the main job's model train on 1 billion nodes and 64 machines with 8 cores in 10 minutes, through a lost machine? Are its predictions right, and does `plan` predict its memory and its step? One host can hold only one of its partitions.
