@@ -15,3 +15,4 @@ target_compile_definitions(training_accuracy PRIVATE HALOGRAPH_SOURCE_DIRECTORY=
 add_executable(shard_server lab_job/generated_shards.cc lab_job/shard_server.cc)
 target_include_directories(shard_server PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(shard_server PRIVATE halograph_dataset halograph_net CLI11::CLI11)
+set_source_files_properties(lab_job/generated_shards.cc PROPERTIES COMPILE_OPTIONS -O3)

@@ -1,6 +1,7 @@
 #include "bench/lab_job/generated_shards.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 #include <set>
 
@@ -26,6 +27,15 @@ std::vector<uint32_t> order_districts(uint32_t district_count, uint32_t grid_wid
   }
   std::ranges::sort(keys);
   return {keys.begin(), keys.end()};
+}
+
+// The features' hashes take 64-bit multiplications, which only AVX-512 has for vectors.
+#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
+[[gnu::target_clones("arch=x86-64-v4", "default"), gnu::flatten]]
+#endif
+uint32_t generate_features(const road_sensor::RoadSensorGraph& graph, InputNodeId node,
+                                  std::span<float> features) {
+  return graph.generate_node(node, features);
 }
 
 }  // namespace
@@ -59,7 +69,7 @@ GeneratedShards::GeneratedShards(const RoadSensorOptions& options)
 }
 
 ShardId GeneratedShards::find_shard(GlobalNodeId node) const {
-  return std::ranges::upper_bound(info_.shard_offsets, node) - info_.shard_offsets.begin() - 1;
+  return ((node / kDistrictSize + 1) * (info_.shard_offsets.size() - 1) - 1) / districts_.size();
 }
 
 // Returns each in-edge of the shard once, among edges to other shards.
@@ -93,23 +103,43 @@ std::vector<uint32_t> GeneratedShards::generate_edge_block(ShardId shard) const 
   const road_sensor::EdgeList edges = collect_candidate_edges(shard);
   const GlobalNodeId first_node = info_.shard_offsets[shard];
   const uint32_t node_count = info_.shard_offsets[shard + 1] - first_node;
+  // A mask of the sources in a node's own district orders most edges without a comparison.
+  static_assert(kDistrictSize == 64);
+  std::vector<uint64_t> district_masks(node_count);
   std::vector<uint32_t> block(node_count);
-  for (const GlobalNodeId destination : edges.destinations) {
-    if (destination - first_node < node_count) {
-      ++block[destination - first_node];
+  std::vector<uint32_t> other_edges;
+  for (size_t edge = 0; edge < edges.sources.size(); ++edge) {
+    const GlobalNodeId source = edges.sources[edge];
+    const GlobalNodeId destination = edges.destinations[edge];
+    if (const uint32_t row = destination - first_node; row < node_count) {
+      ++block[row];
+      const uint64_t bit = uint64_t{1} << source % kDistrictSize;
+      if (source / kDistrictSize == destination / kDistrictSize && (district_masks[row] & bit) == 0) {
+        district_masks[row] |= bit;
+      } else {
+        other_edges.push_back(edge);
+      }
     }
   }
-  // The index in `block` at which each node's sources end and, once they are written, begin.
+  // The index in `block` at which each node's sources end and, once the others are written, those begin.
   std::vector<uint32_t> positions(node_count);
   std::inclusive_scan(block.begin(), block.end(), positions.begin(), std::plus(), node_count);
   block.resize(positions.back());
-  for (size_t edge = 0; edge < edges.sources.size(); ++edge) {
-    if (const uint32_t row = edges.destinations[edge] - first_node; row < node_count) {
-      block[--positions[row]] = edges.sources[edge];
-    }
+  for (const uint32_t edge : other_edges) {
+    block[--positions[edges.destinations[edge] - first_node]] = edges.sources[edge];
   }
-  for (uint32_t row = 0; row < node_count; ++row) {
-    std::ranges::sort(std::span(block).subspan(positions[row], block[row]));
+  for (uint32_t row = 0, begin = node_count; row < node_count; begin += block[row++]) {
+    const std::span other_sources(block.data() + positions[row], block.data() + begin + block[row]);
+    std::ranges::sort(other_sources);
+    auto other_source = other_sources.begin();
+    uint32_t* output = block.data() + begin;
+    for (uint64_t mask = district_masks[row]; mask != 0; mask &= mask - 1) {
+      const GlobalNodeId source = first_node + row / kDistrictSize * kDistrictSize + std::countr_zero(mask);
+      while (other_source != other_sources.end() && *other_source < source) {
+        *output++ = *other_source++;
+      }
+      *output++ = source;
+    }
   }
   return block;
 }
@@ -118,12 +148,11 @@ void GeneratedShards::append_node_record(GlobalNodeId node, Bytes& output) const
   const InputNodeId input_node =
       graph_.get_input_node_id(districts_.at(node / kDistrictSize) * kDistrictSize + node % kDistrictSize);
   const uint32_t split = input_node / info_.train_count + 1;
-  std::vector<float> features(info_.feature_count);
-  ByteWriter writer(output);
-  writer.write_value(input_node);
-  writer.write_value(split <= static_cast<uint32_t>(Split::kTest) ? split : 0);
-  writer.write_value(graph_.generate_node(input_node, features));
-  writer.write_bytes(view_bytes(features));
+  thread_local std::vector<float> features;
+  features.resize(info_.feature_count);
+  const std::array<uint32_t, 3> header = {input_node, split <= static_cast<uint32_t>(Split::kTest) ? split : 0,
+                                          generate_features(graph_, input_node, features)};
+  output.append(view_bytes(header)).append(view_bytes(features));
 }
 
 }  // namespace halograph

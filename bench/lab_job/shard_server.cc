@@ -31,17 +31,20 @@ Bytes generate_node_records(const GeneratedShards& shards, GlobalNodeId first_no
 std::vector<WeightedEdge> count_edges_by_shard(const GeneratedShards& shards, ShardId shard,
                                                std::span<const GlobalNodeId> sources) {
   const std::vector<GlobalNodeId>& offsets = shards.get_info().shard_offsets;
-  std::map<ShardId, uint32_t> edge_counts;
+  std::vector<uint32_t> edge_counts(offsets.size() - 1);
+  std::vector<WeightedEdge> edges;
   for (const GlobalNodeId source : sources) {
     if (source < offsets[shard] || source >= offsets[shard + 1]) {
-      ++edge_counts[shards.find_shard(source)];
+      if (const ShardId neighbor = shards.find_shard(source); edge_counts[neighbor]++ == 0) {
+        edges.push_back({neighbor, 0});
+      }
     }
   }
-  std::vector<WeightedEdge> edges;
-  edges.reserve(edge_counts.size());
-  for (const auto& [neighbor, edge_count] : edge_counts) {
-    edges.push_back({neighbor, edge_count});
+  std::ranges::sort(edges, {}, &WeightedEdge::neighbor);
+  for (WeightedEdge& edge : edges) {
+    edge.weight = edge_counts[edge.neighbor];
   }
+  edges.shrink_to_fit();
   return edges;
 }
 

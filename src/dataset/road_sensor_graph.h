@@ -2,10 +2,10 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <cmath>
 #include <functional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "common/arithmetic.h"
@@ -118,7 +118,7 @@ class RoadSensorGraph {
     const float* centroid = &centroids_[get_class(district) * feature_count_];
     const uint64_t noise_seed = hash_keys(seed_, RandomStream::kNoise, node_id);
     features[0] = offset < kSensorCount ? 1 : 0;
-    for (uint32_t column = 1; column < feature_count_; ++column) {
+    for (size_t column = 1; column < feature_count_; ++column) {
       features[column] = centroid[column] + convert_to_normal(hash_keys(noise_seed, column));
     }
     return get_class(offset < kSensorCount ? get_partner(district, offset / kCorridorWidth) : district);
@@ -150,19 +150,27 @@ class RoadSensorGraph {
     return convert_to_index(hash_keys(seed_, RandomStream::kClass, district), kClassCount);
   }
 
-  // Joins `pair_count` distinct random pairs. `is_same_set` says that `left` and `right` are the same nodes.
+  // Joins `pair_count` distinct random pairs, at most kStreetCount. `is_same_set` says that `left` and `right`
+  // are the same nodes.
   template <size_t Count>
   static void add_random_pairs(const std::array<int32_t, Count>& left,
                                const std::array<int32_t, Count>& right, bool is_same_set, uint32_t pair_count,
                                uint64_t seed, EdgeList& edges) {
-    std::bitset<Count * Count> is_joined;
-    for (uint64_t attempt = 0; pair_count > 0; ++attempt) {
-      const uint32_t pair = convert_to_index(hash_keys(seed, attempt), Count * Count);
-      if (!is_joined[pair] && (!is_same_set || pair / Count < pair % Count)) {
-        is_joined[pair] = true;
-        edges.add_both_directions(left[pair / Count], right[pair % Count]);
-        --pair_count;
-      }
+    // Over half of the attempts fail, so this loop has no branch on their outcome.
+    std::array<bool, Count * Count> is_joined = {};
+    std::array<uint32_t, kStreetCount> pairs;
+    for (uint32_t attempt = 0, count = 0; count < pair_count; ++attempt) {
+      const uint32_t pair = pairs[count] = convert_to_index(hash_keys(seed, attempt), Count * Count);
+      const uint32_t is_allowed = !is_same_set || pair / Count < pair % Count ? 1 : 0;
+      count += std::exchange(is_joined[pair], true) ? 0 : is_allowed;
+    }
+    size_t edge = edges.sources.size();
+    edges.sources.resize(edge + size_t{2} * pair_count);
+    edges.destinations.resize(edges.sources.size());
+    for (const uint32_t pair : std::span(pairs).first(pair_count)) {
+      edges.sources[edge] = edges.destinations[edge + 1] = left[pair / Count];
+      edges.destinations[edge] = edges.sources[edge + 1] = right[pair % Count];
+      edge += 2;
     }
   }
 
