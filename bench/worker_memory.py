@@ -51,8 +51,8 @@ class Measurement:
     def run_client(self, *arguments: object) -> str:
         return self.run_command(*arguments, "--cluster", self.directory / "cluster.json")
 
-    def start_cluster(self, worker_count: int) -> None:
-        self.run_command("cluster", "up", "--directory", self.directory, "--machines", worker_count)
+    def start_cluster(self, worker_count: int, *flags: str) -> None:
+        self.run_command("cluster", "up", "--directory", self.directory, "--machines", worker_count, *flags)
         processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
         self.worker_pids = {entry["name"]: entry["pid"] for entry in processes if entry["role"] == "worker"}
 

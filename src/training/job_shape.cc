@@ -1,6 +1,7 @@
 #include "training/job_shape.h"
 
 #include <algorithm>
+#include <array>
 
 #include "exchange/drift_predictor.h"
 #include "exchange/partition_builder.h"
@@ -9,6 +10,7 @@
 #include "model/optimizer.h"
 #include "model/program_spec.h"
 #include "model/subgraph_network.h"
+#include "model/subgraph_rows.h"
 #include "training/forecast_estimate.h"
 #include "training/weight_update.h"
 
@@ -24,6 +26,29 @@ bool predict_one_output_round(const ModelSpec& spec, const JobLayout& layout) {
 }
 
 }  // namespace
+
+// It follows choose_subgraph_size, which averages as many subgraphs as the sample has runs.
+PrivateSources predict_private_sources(const ModelSpec& spec, const JobLayout& layout, bool is_upper_bound) {
+  // Of a graph with locality, by the subgraphs' size.
+  constexpr std::array kTypicalAddedShares = {0.11, 0.075};
+  if (!uses_subgraphs(spec)) {
+    return {};
+  }
+  const double max_share = get_max_added_sources(spec);
+  const double min_ratio = 1 + layout.mean_rows.all / std::max(layout.mean_node_count, 1.0);
+  for (size_t index = 0; index < kTypicalAddedShares.size() && (layout.sample || !is_upper_bound); ++index) {
+    double share = kTypicalAddedShares[index];
+    if (layout.sample) {
+      const GraphSample::SourceRatio ratio = layout.sample->source_ratios[index];
+      share = std::max(ratio.mean + (is_upper_bound ? ratio.deviation : 0) - min_ratio, 0.0);
+    }
+    if (share <= max_share) {
+      // Some blocks may still have the smaller subgraphs.
+      return {.is_certain = true, .added_share = is_upper_bound && index > 0 ? max_share : share};
+    }
+  }
+  return {.added_share = is_upper_bound ? max_share : 0};
+}
 
 JobShape::JobShape(const ModelCosts& model_costs, const PartitionSize& partition, const JobLayout& layout,
                    const ExchangeCounts& counts)
@@ -56,7 +81,8 @@ JobShape::JobShape(const ModelCosts& model_costs, const PartitionSize& partition
       is_stale(has_stale_schedule(spec.config) && layout.partition_count > 1 && points > 0),
       precision(select_precision(spec)),
       phases(is_stale ? get_phase_count(spec.config) : 1),
-      stale_format{static_cast<uint32_t>(spec.config.hidden), static_cast<uint32_t>(spec.config.wire_bits)} {
+      stale_format{static_cast<uint32_t>(spec.config.hidden), static_cast<uint32_t>(spec.config.wire_bits)},
+      private_sources(predict_private_sources(spec, layout, /*is_upper_bound=*/false)) {
   if (spec.program) {
     // Its last point has all rows.
     received.loss = received.all;

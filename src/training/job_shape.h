@@ -9,6 +9,14 @@
 
 namespace halograph {
 
+// Whether the subgraphs of a trainer that computes the first layer's halo rows have private sources.
+struct PrivateSources {
+  bool is_certain = false;
+  double added_share = 0;  // the rows beyond the halo that they compute, per owned row
+};
+
+PrivateSources predict_private_sources(const ModelSpec& spec, const JobLayout& layout, bool is_upper_bound);
+
 // Widths are padded unless their name ends in `width`. `model` must outlive it.
 struct JobShape {
   JobShape(const ModelCosts& model_costs, const PartitionSize& partition, const JobLayout& layout,
@@ -71,6 +79,7 @@ struct JobShape {
   Precision precision;  // of most steps
   double phases;
   RowFormat stale_format;
+  PrivateSources private_sources;
   // Whether memory that depends on exact counts or on timing takes its larger size.
   bool is_upper_bound = false;
 };

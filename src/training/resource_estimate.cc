@@ -147,12 +147,16 @@ double estimate_connection_count(const JobShape& job, const PartitionSize& parti
          std::min(layout.partition_count - 1.0, kMaxReductionGroupSize - 1.0);
 }
 
-// Admission reads neither edges nor labels. Its halo count may lie on the other side of
-// should_compute_halo_rows, and one partition may have all training nodes.
-double bound_memory_bytes(const ModelCosts& model, const PartitionSize& partition, const JobLayout& layout) {
-  const double training_count = layout.training_share * layout.mean_node_count * layout.partition_count;
-  const double max_share =
-      std::min(training_count / std::max(static_cast<double>(partition.node_count), 1.0), 1.0);
+// Admission has only samples of the edges and labels. Its halo count may lie on the other side of
+// should_compute_halo_rows. Without a GraphSample, one partition may have all training nodes.
+double bound_memory_bytes(const ModelCosts& model, const PartitionSize& partition, JobLayout layout) {
+  const double total_node_count = layout.mean_node_count * layout.partition_count;
+  if (std::round(total_node_count) < kMinSampledNodeCount) {
+    layout.sample.reset();
+  }
+  const double node_count = std::max(static_cast<double>(partition.node_count), 1.0);
+  const double max_share = std::min(layout.training_share * total_node_count / node_count,
+                                    layout.sample ? layout.sample->bound_training_share(node_count) : 1);
   const PairEstimate pairs = estimate_pair_costs(model.spec, partition, /*is_upper_bound=*/true);
   double byte_count = 0;
   for (const double node_factor : {1 - kHaloSampleError, 1 + kHaloSampleError}) {
@@ -161,6 +165,7 @@ double bound_memory_bytes(const ModelCosts& model, const PartitionSize& partitio
     JobShape job(model, partition, scaled_layout,
                  bound_exchange_counts(partition, std::max(layout.training_share, max_share)));
     job.is_upper_bound = true;
+    job.private_sources = predict_private_sources(model.spec, layout, /*is_upper_bound=*/true);
     byte_count = std::max(byte_count,
                           estimate_memory_bytes(job) + estimate_corrected_exchange(job, pairs).memory_bytes);
   }
@@ -471,9 +476,11 @@ void add_repeated_rows(ResourceEstimate& estimate, const PartitionSize& partitio
 std::vector<ResourceEstimate> estimate_partition_resources(const ModelCosts& model, const DatasetInfo& info,
                                                            const GraphParts& blocks,
                                                            const GraphParts& partitions,
-                                                           std::span<const PartitionId> block_partitions) {
-  const JobLayout block_layout = make_job_layout(info, blocks.sizes, blocks.counts);
-  const JobLayout layout = make_job_layout(info, partitions.sizes, partitions.counts);
+                                                           std::span<const PartitionId> block_partitions,
+                                                           const std::optional<GraphSample>& sample) {
+  JobLayout block_layout = make_job_layout(info, blocks.sizes, blocks.counts);
+  JobLayout layout = make_job_layout(info, partitions.sizes, partitions.counts);
+  block_layout.sample = layout.sample = sample;
   const ResourceEstimate empty = estimate_resources(model, {}, block_layout);
   std::vector<ResourceEstimate> estimates;
   for (PartitionId partition = 0; partition < partitions.sizes.size(); ++partition) {

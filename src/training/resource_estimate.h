@@ -9,6 +9,7 @@
 #include "dataset/partition/partition_statistics.h"
 #include "model/model_spec.h"
 #include "program/program_cost.h"
+#include "training/graph_sample.h"
 
 namespace halograph {
 
@@ -20,6 +21,8 @@ struct JobLayout {
   double mean_node_count = 0;
   double mean_neighbor_count = 0;
   RowCounts mean_rows;
+  // Without it, estimates assume a graph with locality, and reservations the worst case.
+  std::optional<GraphSample> sample = {};
 };
 
 // Upper bounds for a partition whose edges were not read, if training nodes are spread evenly.
@@ -82,7 +85,8 @@ struct GraphParts {
 std::vector<ResourceEstimate> estimate_partition_resources(const ModelCosts& model, const DatasetInfo& info,
                                                            const GraphParts& blocks,
                                                            const GraphParts& partitions,
-                                                           std::span<const PartitionId> block_partitions);
+                                                           std::span<const PartitionId> block_partitions,
+                                                           const std::optional<GraphSample>& sample);
 
 // What a replay reserves in addition, if its model state has `state_bytes` with the record and the maps.
 uint64_t estimate_replay_record_bytes(const ModelCosts& model, uint64_t state_bytes);

@@ -19,8 +19,6 @@ constexpr double kBytesPerPrivateEntry = 2.3;
 constexpr double kBytesPerSlicedRow = 10;
 // While slots are assigned, and then in the set-up log.
 constexpr double kSetupBytesPerCutEdge = 30;
-// Private sources beyond the halo, per owned row of a graph with locality.
-constexpr double kTypicalAddedSources = 0.15;
 
 bool has_steps(const JobShape& job) { return job.spec.config.steps != 0; }
 
@@ -33,7 +31,7 @@ double get_weight_bytes(const JobShape& job) {
 }
 
 bool has_private_sources(const JobShape& job) {
-  return job.computes_first_layer_halo && kTypicalAddedSources <= get_max_added_sources(job.spec);
+  return job.computes_first_layer_halo && job.private_sources.is_certain;
 }
 
 // The rows that a training pass computes in layer 0.
@@ -41,10 +39,7 @@ double count_first_rows(const JobShape& job) {
   if (!job.computes_first_layer_halo) {
     return job.owned_rows;
   }
-  const double added_count = job.is_upper_bound         ? get_max_added_sources(job.spec)
-                             : has_private_sources(job) ? kTypicalAddedSources
-                                                        : 0;
-  return job.rows + (job.owned_rows > 0 ? std::min(added_count * job.owned_rows, job.edges) : 0);
+  return job.rows + std::min(job.private_sources.added_share * job.owned_rows, job.edges);
 }
 
 double estimate_plan_bytes(const JobShape& job) {
@@ -57,8 +52,7 @@ double estimate_plan_bytes(const JobShape& job) {
   const double computed_bytes =
       !job.computes_first_layer_halo
           ? 0
-          : estimate_matrix(
-                has_private_sources(job) && !job.is_upper_bound ? kBytesPerPrivateEntry : entry_bytes, 0);
+          : estimate_matrix(has_private_sources(job) ? kBytesPerPrivateEntry : entry_bytes, 0);
   const double inference_bytes = computed_bytes + (job.exchanged_points > 0 ? exchanged_bytes : 0);
   if (!has_steps(job)) {
     return inference_bytes;
@@ -124,7 +118,7 @@ double estimate_buffer_bytes(const JobShape& job) {
   bool has_own_gradients = false;
   for (size_t point = 0; point < point_count; ++point) {
     const bool is_computed = point == 0 && job.computes_first_layer_halo;
-    if (!is_computed || job.is_upper_bound || !has_private_sources(job)) {
+    if (!is_computed || !has_private_sources(job)) {
       const bool has_messages = has_only_messages && point + 1 == point_count;
       value_counts[point % 2] =
           std::max(value_counts[point % 2],

@@ -97,9 +97,9 @@ double estimate_compute_seconds(const PlannedJob& job, const ResourceEstimate& e
 }
 
 std::vector<ResourceEstimate> estimate_partitions(const ModelSpec& spec, const PlannedGraph& graph) {
-  return estimate_partition_resources(ModelCosts(spec), graph.info,
-                                      {graph.blocks, graph.block_exchange_counts},
-                                      {graph.partitions, graph.exchange_counts}, graph.block_partitions);
+  return estimate_partition_resources(
+      ModelCosts(spec), graph.info, {graph.blocks, graph.block_exchange_counts},
+      {graph.partitions, graph.exchange_counts}, graph.block_partitions, graph.graph_sample);
 }
 
 Json describe_partition(const PlanOptions& options, const PlannedJob& job, const PlannedGraph& graph,
@@ -237,11 +237,10 @@ void print_partitions(Json partitions) {
   }
 }
 
-void print_plan(const Json& plan) {
-  const bool is_measured = !plan["boundary_node_share"].is_null();
+void print_plan(const Json& plan, bool has_dataset) {
   fmt::print("{} nodes and {} edges on {} workers, in {} blocks{}\n", plan["node_count"].dump(),
              plan["edge_count"].dump(), plan["workers"].dump(), plan["block_count"].dump(),
-             is_measured ? "" : ", with assumed shares");
+             has_dataset ? "" : ", with assumed shares");
   for (const char* key : {"boundary_node_share", "cut_edge_share", "halo_rows_per_node", "load_imbalance"}) {
     if (!plan[key].is_null()) {
       fmt::print("  {:<31}{:.4f}\n", key, plan[key].get<double>());
@@ -259,7 +258,7 @@ void print_plan(const Json& plan) {
   if (!plan["is_step_time_calibrated"].get<bool>()) {
     fmt::print("The trainer was not timed, so these times assume an AMD Zen 5 core.\n");
   }
-  if (is_measured) {
+  if (has_dataset) {
     print_partitions(plan["partitions"]);
   }
 }
@@ -318,7 +317,7 @@ void add_plan_command(CLI::App& app) {
     if (options->prints_json) {
       fmt::print("{}\n", plan.dump(2));
     } else {
-      print_plan(plan);
+      print_plan(plan, !options->dataset_location.empty());
     }
   });
 }

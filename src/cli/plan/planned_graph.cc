@@ -18,6 +18,8 @@ namespace {
 
 // The node count of the road-sensor graph over its largest degree.
 constexpr uint64_t kNodesPerHubNeighbor = 360;
+// Counting the rows of more edges would take minutes, and gigabytes for each thread.
+constexpr uint64_t kMaxMeasuredEdgeCount = 1'000'000'000;
 
 // The one with the median load among those that have nodes.
 PartitionId find_typical_partition(std::span<const PartitionSize> sizes) {
@@ -72,6 +74,17 @@ ExchangeCounts estimate_symmetric_counts(const PartitionSize& partition, double 
   return counts;
 }
 
+PartitionStatistics estimate_statistics(const Dataset& dataset, const PartitionMap& map, bool splits_hubs) {
+  const DatasetInfo& info = dataset.get_info();
+  PartitionStatistics statistics{estimate_partition_sizes(dataset, map, splits_hubs)};
+  for (const PartitionSize& size : statistics.partitions) {
+    statistics.exchange_counts.push_back(has_reverse_edges(info)
+                                             ? estimate_symmetric_counts(size, get_training_share(info))
+                                             : bound_exchange_counts(size, get_training_share(info)));
+  }
+  return statistics;
+}
+
 }  // namespace
 
 PlannedGraph measure_dataset(const std::string& location, const JobConfig& requested_config, int worker_count,
@@ -92,9 +105,11 @@ PlannedGraph measure_dataset(const std::string& location, const JobConfig& reque
   if (!assignment_directory.empty()) {
     write_assignment_files(*dataset, map, assignment_directory, pool);
   }
+  const bool reads_all_edges = dataset->get_info().edge_count <= kMaxMeasuredEdgeCount;
   const auto measure_map = [&](const PartitionMap& measured_map) {
     PartitionStatistics statistics =
-        measure_partitions(*dataset, measured_map, pool, is_linear_in_neighbors(config));
+        reads_all_edges ? measure_partitions(*dataset, measured_map, pool, is_linear_in_neighbors(config))
+                        : estimate_statistics(*dataset, measured_map, is_linear_in_neighbors(config));
     add_pair_counts(*dataset, measured_map, statistics.partitions);
     return statistics;
   };
@@ -107,11 +122,12 @@ PlannedGraph measure_dataset(const std::string& location, const JobConfig& reque
           blocks.partitions,
           blocks.exchange_counts,
           get_block_partitions(map),
-          statistics.boundary_node_count,
+          reads_all_edges ? std::optional(statistics.boundary_node_count) : std::nullopt,
           [=](uint32_t node_count) {
             return read_sample_partition(*dataset, block_map, typical_index, node_count);
           },
-          typical_index};
+          typical_index,
+          sample_graph(*dataset)};
 }
 
 namespace {

@@ -26,14 +26,16 @@ struct PlannedGraph {
   std::vector<PartitionSize> blocks;
   std::vector<ExchangeCounts> block_exchange_counts;
   std::vector<PartitionId> block_partitions;
-  // Unknown without a dataset.
+  // Unknown unless every edge was read.
   std::optional<uint64_t> boundary_node_count;
   // Samples the block at typical_index, which has the median load.
   SampleSource make_sample;
   size_t typical_index = 0;
+  std::optional<GraphSample> graph_sample = {};
 };
 
-// Reads every edge. Writes the assignment files unless `assignment_directory` is empty.
+// Reads every edge, or only the samples of admission if there are over a billion. Writes the assignment files
+// unless `assignment_directory` is empty.
 PlannedGraph measure_dataset(const std::string& location, const JobConfig& config, int worker_count,
                              const std::filesystem::path& assignment_directory);
 

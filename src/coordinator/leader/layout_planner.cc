@@ -57,6 +57,9 @@ MapSizes estimate_map_sizes(const Dataset& dataset, const JobConfig& config, con
   sizes.blocks = get_block_count(map) == map.partition_count
                      ? sizes.partitions
                      : estimate_sizes_with_pairs(dataset, config, get_block_map(map));
+  if (dataset.get_info().node_count >= kMinSampledNodeCount) {
+    sizes.sample = sample_graph(dataset);
+  }
   return sizes;
 }
 
@@ -78,7 +81,7 @@ proto::Layout make_layout(const DatasetInfo& info, const JobConfig& config, cons
   const ModelSpec spec = make_model_spec(config, info);
   const auto estimate_partitions = [&](const ModelCosts& model) {
     return estimate_partition_resources(model, info, {sizes.blocks}, {sizes.partitions},
-                                        get_block_partitions(map));
+                                        get_block_partitions(map), sizes.sample);
   };
   const ModelSpec recomputing_spec = enable_recomputation(spec);
   const ModelCosts model(spec);

@@ -8,6 +8,7 @@
 #include "dataset/partition/partition_map.h"
 #include "dataset/partition/partition_statistics.h"
 #include "metadata.pb.h"
+#include "training/graph_sample.h"
 
 namespace halograph {
 
@@ -15,6 +16,7 @@ namespace halograph {
 struct MapSizes {
   std::vector<PartitionSize> partitions;
   std::vector<PartitionSize> blocks;
+  std::optional<GraphSample> sample;
 };
 
 // Of `config`, only is_linear_in_neighbors matters.
