@@ -43,7 +43,7 @@ def run_job(cluster: Measurement, job_arguments: list[str], kill_step: int | Non
         progress = cluster.wait_for_progress(lambda progress: progress["step"] >= kill_step)
         os.kill(cluster.worker_pids[progress["partitions"][1]["worker"]], signal.SIGKILL)
     cluster.wait_for_progress(lambda progress: progress["state"] == "succeeded")
-    print(cluster.run_client("logs", cluster.job_id), end="")
+    print(cluster.run_client("logs", cluster.job_id), cluster.run_client("profile", cluster.job_id), sep="")
     start_time = time.monotonic()
     cluster.run_client("export", cluster.job_id, "--output", output)
     print(f"export_seconds={time.monotonic() - start_time:.1f}")

@@ -1,6 +1,7 @@
 #include "training/graph_sample.h"
 
 #include <algorithm>
+#include <bitset>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 #include <numeric>
@@ -79,6 +80,28 @@ void measure_training_shares(const DatasetInfo& info, const SampledRuns& runs, s
       missing_share > 4 * standard_error ? missing_share * static_cast<double>(info.node_count) : 0;
 }
 
+// It sees only the readers within each run.
+double bound_reached_share(const SampledRuns& runs, const ShardData& data, std::span<const Split> splits) {
+  size_t min_count = kRunNodeCount;
+  for (size_t run = 0; run < runs.first_rows.size(); ++run) {
+    std::bitset<kRunNodeCount> is_reached;
+    for (uint32_t index = 0; index < kRunNodeCount; ++index) {
+      const size_t row = runs.first_rows[run] + index;
+      if (splits[row] != Split::kTrain) {
+        continue;
+      }
+      is_reached.set(index);
+      for (EdgeIndex edge = data.edge_offsets[row]; edge < data.edge_offsets[row + 1]; ++edge) {
+        if (const uint32_t source = data.edge_sources[edge] - runs.first_nodes[run]; source < kRunNodeCount) {
+          is_reached.set(source);
+        }
+      }
+    }
+    min_count = std::min(min_count, is_reached.count());
+  }
+  return static_cast<double>(min_count) / kRunNodeCount;
+}
+
 }  // namespace
 
 double GraphSample::bound_training_share(double node_count) const {
@@ -100,10 +123,13 @@ std::optional<GraphSample> sample_graph(const Dataset& dataset) {
   const ShardData data = dataset.read_shard_edges(runs.shards, pool);
   GraphSample sample = {
       {measure_source_ratio(runs, data, kRunNodeCount / 2), measure_source_ratio(runs, data, kRunNodeCount)}};
+  sample.has_reverse_edges = has_reverse_edges(info);
   // The split is stored with the features and the targets.
   if (info.pair_count == 0 && !info.series &&
       fits_in_sample(edge_word_count + info.feature_count + info.output_count)) {
-    measure_training_shares(info, runs, dataset.read_shard_targets(runs.shards, pool).targets.splits, sample);
+    const std::vector<Split> splits = dataset.read_shard_targets(runs.shards, pool).targets.splits;
+    measure_training_shares(info, runs, splits, sample);
+    sample.min_reached_share = bound_reached_share(runs, data, splits);
   }
   return sample;
 }

@@ -28,6 +28,9 @@ struct GraphSample {
   double max_training_share = 1;
   // The training nodes that the runs' mean share leaves unexplained, which may all be in one partition.
   double clustered_training_count = 0;
+  // A lower bound of the share of nodes that train or that a training node reads.
+  double min_reached_share = 0;
+  bool has_reverse_edges = false;
 };
 
 // Reads at most 256 MiB. Returns nothing if that is too little, or the graph has too few nodes for a run.

@@ -82,6 +82,9 @@ struct JobShape {
   PrivateSources private_sources;
   // Whether memory that depends on exact counts or on timing takes its larger size.
   bool is_upper_bound = false;
+  // An upper bound may also allow for subgraphs that fall back to fp32, and for hidden layers that omit rows.
+  bool has_outliers = false;
+  bool may_omit_rows = false;
 };
 
 }  // namespace halograph

@@ -44,6 +44,8 @@ constexpr double kPayloadHeaderBytes = 10;
 // These were fitted to the runs in journal/plan.md.
 constexpr double kMemoryMarginFactor = 1.1;
 constexpr double kBytesPerConnection = 128 << 10;
+// As in find_reached_rows.
+constexpr double kMaxSelectedShare = 0.9;
 // The relative error of a halo count from a sample of the nodes.
 constexpr double kHaloSampleError = 0.1;
 
@@ -147,29 +149,51 @@ double estimate_connection_count(const JobShape& job, const PartitionSize& parti
          std::min(layout.partition_count - 1.0, kMaxReductionGroupSize - 1.0);
 }
 
-// Admission has only samples of the edges and labels. Its halo count may lie on the other side of
-// should_compute_halo_rows. Without a GraphSample, one partition may have all training nodes.
-double bound_memory_bytes(const ModelCosts& model, const PartitionSize& partition, JobLayout layout) {
-  const double total_node_count = layout.mean_node_count * layout.partition_count;
-  if (std::round(total_node_count) < kMinSampledNodeCount) {
-    layout.sample.reset();
-  }
+// Without a GraphSample, one partition may have all training nodes.
+ExchangeCounts bound_admission_counts(const PartitionSize& partition, const JobLayout& layout) {
   const double node_count = std::max(static_cast<double>(partition.node_count), 1.0);
-  const double max_share = std::min(layout.training_share * total_node_count / node_count,
-                                    layout.sample ? layout.sample->bound_training_share(node_count) : 1);
+  const double training_count = layout.training_share * layout.mean_node_count * layout.partition_count;
+  const double share = std::max(
+      layout.training_share, std::min(training_count / node_count,
+                                      layout.sample ? layout.sample->bound_training_share(node_count) : 1));
+  ExchangeCounts counts = bound_exchange_counts(partition, share);
+  // A destination of cut edges is then also a row that travels in the other direction.
+  if (layout.sample && layout.sample->has_reverse_edges && layout.sample->clustered_training_count == 0) {
+    counts.received.condensed_loss = std::min(counts.received.loss, share * counts.sent.all);
+    counts.sent.condensed_loss = std::min(counts.sent.loss, share * counts.received.all);
+  }
+  return counts;
+}
+
+// Admission has only samples. Its halo count may lie on the other side of should_compute_halo_rows.
+double bound_memory_bytes(const ModelCosts& model, const PartitionSize& partition, const JobLayout& layout,
+                          bool has_outliers) {
   const PairEstimate pairs = estimate_pair_costs(model.spec, partition, /*is_upper_bound=*/true);
   double byte_count = 0;
   for (const double node_factor : {1 - kHaloSampleError, 1 + kHaloSampleError}) {
     JobLayout scaled_layout = layout;
     scaled_layout.mean_node_count *= node_factor;
-    JobShape job(model, partition, scaled_layout,
-                 bound_exchange_counts(partition, std::max(layout.training_share, max_share)));
+    JobShape job(model, partition, scaled_layout, bound_admission_counts(partition, layout));
     job.is_upper_bound = true;
+    job.has_outliers = has_outliers;
+    job.may_omit_rows = !layout.sample || layout.sample->min_reached_share <= kMaxSelectedShare;
     job.private_sources = predict_private_sources(model.spec, layout, /*is_upper_bound=*/true);
     byte_count = std::max(byte_count,
                           estimate_memory_bytes(job) + estimate_corrected_exchange(job, pairs).memory_bytes);
   }
   return byte_count + pairs.memory_bytes;
+}
+
+// In a large graph, the margin also serves the case that every subgraph falls back to fp32.
+double reserve_memory_bytes(const ModelCosts& model, const PartitionSize& partition, JobLayout layout) {
+  if (std::round(layout.mean_node_count * layout.partition_count) < kMinSampledNodeCount) {
+    layout.sample.reset();
+  }
+  const double outlier_bytes = bound_memory_bytes(model, partition, layout, /*has_outliers=*/true);
+  return layout.sample
+             ? std::max(outlier_bytes, kMemoryMarginFactor * bound_memory_bytes(model, partition, layout,
+                                                                                /*has_outliers=*/false))
+             : kMemoryMarginFactor * outlier_bytes;
 }
 
 // The step time relative to GraphSAGE's.
@@ -385,8 +409,8 @@ ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize
       .memory_bytes = static_cast<uint64_t>(estimate_memory_bytes(job) + fixed_bytes + pairs.memory_bytes +
                                             corrected.memory_bytes),
       .reserved_memory_bytes = static_cast<uint64_t>(
-          kMemoryMarginFactor * (bound_memory_bytes(model, partition, layout) + fixed_bytes +
-                                 kSurvivorStateCopyCount * model_state_bytes) +
+          reserve_memory_bytes(model, partition, layout) +
+          kMemoryMarginFactor * (fixed_bytes + kSurvivorStateCopyCount * model_state_bytes) +
           kBytesPerConnection * connection_count),
       .checkpoint_bytes = static_cast<uint64_t>(model_state_bytes + job.get_saved_predictor_bytes() +
                                                 job.get_saved_cache_bytes() + job.get_node_embedding_bytes() +

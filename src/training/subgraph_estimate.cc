@@ -64,7 +64,7 @@ double estimate_plan_bytes(const JobShape& job) {
   const double stale_count = job.is_stale ? training_share + (has_hidden_point ? 2 : 0) : 0;
   // If only the computed point can omit rows, the transpose of its copy replaces that of all rows.
   const double omitting_bytes =
-      job.is_upper_bound && job.points > 1
+      job.may_omit_rows && job.points > 1
           ? kMaxSelectedCopies *
                 (has_hidden_point ? 2 * exchanged_bytes : (job.is_stale ? 2 : 1) * computed_bytes)
           : 0;
@@ -90,8 +90,7 @@ double count_saved_bytes(const ModelSpec& spec, int index, double value_bytes) {
 double estimate_saved_bytes(const JobShape& job) {
   const ModelSpec& spec = job.spec;
   const auto last_index = static_cast<int>(job.points);
-  // Any subgraph may compute in fp32.
-  const Precision precision = job.is_upper_bound ? Precision::kFloat32 : select_precision(spec);
+  const Precision precision = job.has_outliers ? Precision::kFloat32 : select_precision(spec);
   const double value_bytes = precision == Precision::kFloat32 ? 4 : precision == Precision::kInt16 ? 2 : 1;
   double hidden_bytes = spec.config.input_projection ? count_first_rows(job) * job.hidden / 8 : 0;
   for (int index = 0; index < last_index; ++index) {

@@ -201,7 +201,9 @@ def test_large_job_gets_the_planned_blocks_only_if_they_fit(start_cluster, reque
 
     def count_blocks(name, *settings):
         job_id = cluster.run_command("submit", dataset, *flags, *settings).stdout.strip()
-        return cluster.finish_job(job_id, tmp_path / name).read_summary()["block_count"]
+        summary = cluster.finish_job(job_id, tmp_path / name).read_summary()
+        assert summary["peak_worker_memory_bytes"] <= summary["estimated_worker_memory_bytes"]
+        return summary["block_count"]
 
     wide_count, wide_bytes = plan_job("--hidden", 48)
     _, min_wide_bytes = plan_job("--hidden", 48, "--blocks", 2)
