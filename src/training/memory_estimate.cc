@@ -215,13 +215,34 @@ double estimate_setup_frame_bytes(const JobShape& job) {
          std::min<double>(4 * get_max_slot_count(job) * job.features, kMaxStaticRoundBytes);
 }
 
+struct SetupLogBytes {
+  double kept = 0;
+  double discarded = 0;  // by the set-up, once the log has exceeded its limit
+};
+
+SetupLogBytes estimate_setup_log_bytes(const JobShape& job) {
+  // A bound's count of rows is from a sample, and may be too high.
+  constexpr double kMaxCountRatio = 1.25;
+  const ModelSpec& spec = job.spec;
+  const auto max_bytes = static_cast<double>(get_max_setup_log_bytes(spec.config, spec.feature_count));
+  const double byte_count =
+      job.sent.all * (4.0 * spec.feature_count + (job.computes_halo_outputs ? 4 * job.features : 0));
+  if (byte_count > max_bytes * (job.is_upper_bound ? kMaxCountRatio : 1)) {
+    return {.discarded = max_bytes};
+  }
+  return {.kept = std::min(byte_count, max_bytes)};
+}
+
 // Set-up holds a second copy of the features, and then further lists of the edges.
 double estimate_setup_bytes(const JobShape& job) {
   const double list_bytes = get_edge_list_bytes(job);
   const double layer_bytes =
       job.is_convolution ? estimate_subgraph_bytes(job).setup
                          : list_bytes + (job.spec.config.steps == 0 ? list_bytes : estimate_edge_bytes(job));
-  return estimate_setup_frame_bytes(job) + std::max(list_bytes + 4 * job.rows * job.features, layer_bytes);
+  const double feature_bytes = list_bytes + 4 * job.rows * job.features;
+  // The log exceeds its limit with the features or their aggregate, before the edges are arranged.
+  return estimate_setup_frame_bytes(job) +
+         std::max(feature_bytes + estimate_setup_log_bytes(job).discarded, layer_bytes);
 }
 
 // What a worker holds from set-up to the end.
@@ -238,13 +259,11 @@ double estimate_permanent_bytes(const JobShape& job) {
   const double metric_bytes = static_cast<double>(sizeof(double) * metrics.get_sum_count() *
                                                   (kChunksPerThread * spec.config.threads + 2)) +
                               RankedScores::kBytesPerScore * job.owned_rows * metrics.get_ranking_count();
-  const double setup_log_bytes = std::min<double>(
-      job.sent.all * (4.0 * spec.feature_count + (job.computes_halo_outputs ? 4 * job.features : 0)),
-      static_cast<double>(get_max_setup_log_bytes(spec.config, spec.feature_count)));
   const double weight_bytes = kBytesPerWeight * job.weights + kBytesPerPaddingWeight *
                                                                   count_input_columns(job) *
                                                                   (job.hidden - job.hidden_width);
-  return kProcessBytes + weight_bytes + input_bytes + index_bytes + metric_bytes + setup_log_bytes;
+  return kProcessBytes + weight_bytes + input_bytes + index_bytes + metric_bytes +
+         estimate_setup_log_bytes(job).kept;
 }
 
 // The executor copies the features and edges, whose originals estimate_permanent_bytes counts. They are freed
@@ -255,7 +274,7 @@ double estimate_program_bytes(const JobShape& job) {
                               2 * job.get_result_bytes();
   const double feature_bytes = 4 * job.rows * job.features;
   return cost.fixed_bytes + cost.compute_capped_bytes(job.rows, job.edges) + cost.bytes_per_edge * job.edges +
-         std::max(estimate_setup_frame_bytes(job) + feature_bytes +
+         std::max(estimate_setup_frame_bytes(job) + estimate_setup_log_bytes(job).discarded + feature_bytes +
                       3 * (get_edge_list_bytes(job) - get_edge_feature_bytes(job)),
                   cost.bytes_per_row * job.rows + estimate_exchange_bytes(job, get_last_step_kind(job)) +
                       output_bytes - feature_bytes - get_edge_feature_bytes(job));
