@@ -131,10 +131,14 @@ ReachedRows find_reached_rows(const PlanInputs& inputs, StaticExchange& exchange
 }
 
 // They save writing and reading each hidden row and its gradient, which takes as long as this many inputs of
-// the row's products.
+// the row's products. They also save a third of a wide model's memory, which is worth a few more rows.
 double get_max_added_sources(const ModelSpec& spec) {
   constexpr double kSavedInputCount = 48;
-  return std::min(1.0, kSavedInputCount / count_feature_columns(spec));
+  constexpr double kShareForMemory = 0.15;
+  const double width_ratio = static_cast<double>(pad_column_count(spec.config.hidden)) /
+                             pad_column_count(std::max<uint32_t>(spec.feature_count, 1));
+  return std::clamp(kSavedInputCount / count_feature_columns(spec),
+                    kShareForMemory * std::min(width_ratio, 1.0), 1.0);
 }
 
 uint32_t count_feature_columns(const ModelSpec& spec) {

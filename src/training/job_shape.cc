@@ -31,6 +31,8 @@ bool predict_one_output_round(const ModelSpec& spec, const JobLayout& layout) {
 PrivateSources predict_private_sources(const ModelSpec& spec, const JobLayout& layout, bool is_upper_bound) {
   // Of a graph with locality, by the subgraphs' size.
   constexpr std::array kTypicalAddedShares = {0.11, 0.075};
+  // Blocks differ in their halos, and their shards are not all consecutive.
+  constexpr double kBlockVariation = 0.04;
   if (!uses_subgraphs(spec)) {
     return {};
   }
@@ -40,7 +42,8 @@ PrivateSources predict_private_sources(const ModelSpec& spec, const JobLayout& l
     double share = kTypicalAddedShares[index];
     if (layout.sample) {
       const GraphSample::SourceRatio ratio = layout.sample->source_ratios[index];
-      share = std::max(ratio.mean + (is_upper_bound ? ratio.deviation : 0) - min_ratio, 0.0);
+      share =
+          std::max(ratio.mean + (is_upper_bound ? ratio.deviation + kBlockVariation : 0) - min_ratio, 0.0);
     }
     if (share <= max_share) {
       // Some blocks may still have the smaller subgraphs.

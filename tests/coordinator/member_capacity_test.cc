@@ -83,12 +83,12 @@ TEST_F(MemberCapacityTest, ExplicitThreadsApplyToEveryMember) {
   EXPECT_EQ(get_job().config.threads, 2);
 }
 
-TEST_F(MemberCapacityTest, FurtherBlocksTakeAtMostHalfOfFreeMemoryAndAreReserved) {
+TEST_F(MemberCapacityTest, FurtherBlocksOfASoleWorkerLeaveAQuarterOfFreeMemoryAndAreReserved) {
   set_machine_size("a", 1, (kBlocksPerWorker + 1) * kBlockBytes);
   set_machine_size("b", 1, (kBlocksPerWorker + 3) * kBlockBytes);
   submit_job_with_blocks();
-  EXPECT_THAT(list_block_limits(), ElementsAre(4, 5, 7));
-  EXPECT_EQ(compute_free_memory(state_, Job()).at("b"), 2 * kBlockBytes);
+  EXPECT_THAT(list_block_limits(), ElementsAre(4, 6, 7));
+  EXPECT_EQ(compute_free_memory(state_, Job()).at("b"), kBlockBytes);
   EXPECT_EQ(compute_free_memory(state_, Job()).at("c"), kHostMemoryBytes - 7 * kBlockBytes);
 }
 

@@ -10,6 +10,7 @@
 #include "common/random.h"
 #include "model/automatic_modes.h"
 #include "training/resource_estimate.h"
+#include "training/trainer.h"
 
 namespace halograph {
 namespace {

@@ -10,6 +10,7 @@ namespace {
 
 // By pool, what each of the job's members there may reserve beyond its partition. Half of the free memory
 // stays free, and the other half is divided among all workers of the pool, so that further jobs still fit.
+// A sole worker runs no further job, and leaves only a quarter.
 std::map<std::string, uint64_t> compute_spare_memory(const ClusterState& state, const Job& job) {
   const proto::Layout& layout = job.record.layout();
   const MemoryDemand demand = get_memory_demand(layout, layout.recomputes_activations());
@@ -26,7 +27,7 @@ std::map<std::string, uint64_t> compute_spare_memory(const ClusterState& state, 
     }
   }
   for (auto& [pool, byte_count] : free_bytes) {
-    byte_count /= 2 * worker_counts.at(pool);
+    byte_count = worker_counts.at(pool) == 1 ? byte_count / 4 * 3 : byte_count / (2 * worker_counts.at(pool));
   }
   return free_bytes;
 }
