@@ -111,6 +111,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [output-rounds](output-rounds.md) | The participants of a training node each compute its loss's gradient, which saves a round. | Current |
 | [move-policy](move-policy.md) | Workers estimate each other's slowdown since its last change, and move blocks only where the gain exceeds the noise. | Current |
 | [relays](relays.md) | The network thread relays small payloads on a route chosen by measured costs, and a window limits large ones. | Current |
+| [billion-nodes](billion-nodes.md) | Reservations follow from a sample of the graph. Rehearsals of 15.6 million nodes per worker. | Current |
 | [cold-start](cold-start.md) | Downloads and failure detection tolerate a full link at the coordinator. | Current |
 | [congestion-control](congestion-control.md) | Sockets use CUBIC or Reno, because BBR stalled short bursts. | Current |
 | [cost-beyond-bytes](cost-beyond-bytes.md) | Steps send fewer packets and reuse their buffers. | Current |
