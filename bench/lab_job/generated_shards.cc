@@ -34,7 +34,7 @@ std::vector<uint32_t> order_districts(uint32_t district_count, uint32_t grid_wid
 [[gnu::target_clones("arch=x86-64-v4", "default"), gnu::flatten]]
 #endif
 uint32_t generate_features(const road_sensor::RoadSensorGraph& graph, InputNodeId node,
-                                  std::span<float> features) {
+                           std::span<float> features) {
   return graph.generate_node(node, features);
 }
 
@@ -150,7 +150,8 @@ void GeneratedShards::append_node_record(GlobalNodeId node, Bytes& output) const
   const uint32_t split = input_node / info_.train_count + 1;
   thread_local std::vector<float> features;
   features.resize(info_.feature_count);
-  const std::array<uint32_t, 3> header = {input_node, split <= static_cast<uint32_t>(Split::kTest) ? split : 0,
+  const std::array<uint32_t, 3> header = {input_node,
+                                          split <= static_cast<uint32_t>(Split::kTest) ? split : 0,
                                           generate_features(graph_, input_node, features)};
   output.append(view_bytes(header)).append(view_bytes(features));
 }

@@ -150,8 +150,8 @@ class RoadSensorGraph {
     return convert_to_index(hash_keys(seed_, RandomStream::kClass, district), kClassCount);
   }
 
-  // Joins `pair_count` distinct random pairs, at most kStreetCount. `is_same_set` says that `left` and `right`
-  // are the same nodes.
+  // Joins `pair_count` distinct random pairs, at most kStreetCount. `is_same_set` says that `left` and
+  // `right` are the same nodes.
   template <size_t Count>
   static void add_random_pairs(const std::array<int32_t, Count>& left,
                                const std::array<int32_t, Count>& right, bool is_same_set, uint32_t pair_count,
