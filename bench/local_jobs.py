@@ -36,6 +36,7 @@ class Graph:
     node_count: int
     feature_count: int = 32
     class_count: int = 16
+    remote_edge_share: float = 0.1  # of the kind power-law
 
 
 @dataclass(frozen=True)
@@ -74,7 +75,7 @@ def write_power_law_graph(graph: Graph, directory: Path) -> None:
             (node_count * random.random(len(first)) ** 5).astype(np.int32)
         ]
     else:
-        remote_share, weights = 0.1, random.pareto(1.5, node_count) + 1
+        remote_share, weights = graph.remote_edge_share, random.pareto(1.5, node_count) + 1
         first, remote = random.choice(
             node_count, (2, node_count * POWER_LAW_DEGREE // 2), p=weights / weights.sum()
         )
