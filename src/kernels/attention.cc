@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 #include <limits>
+#include <utility>
 
 #include "kernels/attention_mask.h"
 #include "kernels/prefetch.h"
@@ -46,8 +47,9 @@ HWY_INLINE uint32_t read_mask_key(const float* terms) {
   return key;
 }
 
-// Aggregates the columns of up to kLaneCount heads. They start at a whole vector.
-template <Pass kPass>
+// Aggregates the columns of up to kLaneCount heads. They start at a whole vector. kHasOneHead only turns
+// the counts into constants.
+template <Pass kPass, bool kHasOneHead>
 class HeadGroup {
  public:
   HeadGroup(const AttentionOperands& operands, uint32_t first_head)
@@ -87,7 +89,7 @@ class HeadGroup {
         gather_terms(entry, edge_count, state.mask_key);
       }
       compute_coefficients(edge_count, state);
-      if (has_whole_vectors_) {
+      if (kHasOneHead || has_whole_vectors_) {
         add_columns<true>(neighbors_ + entry, edge_count, sums, sloped_sums);
       } else {
         add_columns<false>(neighbors_ + entry, edge_count, sums, sloped_sums);
@@ -140,8 +142,14 @@ class HeadGroup {
     FloatVector sloped_total = hn::Zero(kFloats);
   };
 
+  HWY_INLINE uint32_t get_slot_count() const { return kHasOneHead ? 1 : slot_count_; }
+
   HWY_INLINE void store_heads(FloatVector values, float* output) const {
-    hn::BlendedStore(values, hn::FirstN(kFloats, head_count_), kFloats, output);
+    if constexpr (kHasOneHead) {
+      *output = hn::GetLane(values);
+    } else {
+      hn::BlendedStore(values, hn::FirstN(kFloats, head_count_), kFloats, output);
+    }
   }
 
   HWY_INLINE auto load_lane_heads(size_t column) const {
@@ -151,7 +159,7 @@ class HeadGroup {
   }
 
   HWY_INLINE WordVector get_lane_slots() const {
-    return hn::And(get_lane_indices(), hn::Set(kWords, slot_count_ - 1));
+    return hn::And(get_lane_indices(), hn::Set(kWords, get_slot_count() - 1));
   }
 
   // Repeats the first slot_count_ lanes.
@@ -160,19 +168,23 @@ class HeadGroup {
   }
 
   HWY_INLINE FloatVector load_heads(const float* terms) const {
-    return repeat_heads(hn::MaskedLoad(hn::FirstN(kFloats, head_count_), kFloats, terms));
+    return kHasOneHead ? hn::Set(kFloats, *terms)
+                       : repeat_heads(hn::MaskedLoad(hn::FirstN(kFloats, head_count_), kFloats, terms));
   }
 
   // The lanes of the gathered vector at `index` that hold a head of one of `edge_count` edges.
   HWY_INLINE auto find_used_lanes(size_t index, size_t edge_count) const {
-    const auto is_edge = hn::Lt(get_lane_indices(), hn::Set(kWords, edge_count * slot_count_ - index));
-    return hn::RebindMask(kFloats, hn::And(is_edge, hn::Lt(get_lane_slots(), hn::Set(kWords, head_count_))));
+    const auto is_edge = hn::Lt(get_lane_indices(), hn::Set(kWords, edge_count * get_slot_count() - index));
+    return hn::RebindMask(
+        kFloats,
+        kHasOneHead ? is_edge : hn::And(is_edge, hn::Lt(get_lane_slots(), hn::Set(kWords, head_count_))));
   }
 
   // Gives every lane the maximum or the sum of the lanes of its head.
   template <bool kIsMaximum>
   HWY_INLINE FloatVector reduce_edges(FloatVector values) const {
-    for (uint32_t distance = slot_count_; distance < kLaneCount; distance *= 2) {
+    HALOGRAPH_UNROLL
+    for (uint32_t distance = get_slot_count(); distance < kLaneCount; distance *= 2) {
       const WordVector partners = hn::Xor(get_lane_indices(), hn::Set(kWords, distance));
       const FloatVector others = hn::TableLookupLanes(values, hn::IndicesFromVec(kFloats, partners));
       values = kIsMaximum ? hn::Max(values, others) : hn::Add(values, others);
@@ -185,7 +197,7 @@ class HeadGroup {
     for (EdgeIndex entry = begin; entry < end; entry += kBlockEdgeCount) {
       const size_t edge_count = std::min<size_t>(end - entry, kBlockEdgeCount);
       gather_terms(entry, edge_count, mask_key);
-      for (size_t index = 0; index < edge_count * slot_count_; index += kLaneCount) {
+      for (size_t index = 0; index < edge_count * get_slot_count(); index += kLaneCount) {
         const FloatVector scores = hn::Load(kFloats, scores_ + index);
         maximum = hn::Max(maximum, hn::IfThenElse(find_used_lanes(index, edge_count), scores, maximum));
       }
@@ -197,7 +209,7 @@ class HeadGroup {
   template <uint32_t kSlotCount = kLaneCount>
   HWY_INLINE void gather_terms(EdgeIndex first_entry, size_t edge_count, uint32_t mask_key) {
     if constexpr (kSlotCount > 1) {
-      if (slot_count_ < kSlotCount) {
+      if (get_slot_count() < kSlotCount) {
         return gather_terms<kSlotCount / 2>(first_entry, edge_count, mask_key);
       }
     }
@@ -205,8 +217,11 @@ class HeadGroup {
     // Stores to the block cannot alias local copies.
     const Terms neighbor_terms = neighbor_terms_;
     const uint32_t* neighbors = neighbors_ + first_entry;
+    uint32_t previous_neighbor = first_entry > row_begin_ ? neighbors[-1] : UINT32_MAX;
+    uint32_t duplicate_index = duplicate_index_;
     for (size_t edge = 0; edge < edge_count; ++edge) {
-      const float* terms = neighbor_terms.get_row(neighbors[edge]);
+      const uint32_t neighbor = neighbors[edge];
+      const float* terms = neighbor_terms.get_row(neighbor);
       std::memcpy(scores_ + edge * kSlotCount, terms + neighbor_terms.score, kTermBytes);
       if constexpr (kIsGradient) {
         std::memcpy(log_normalizers_ + edge * kSlotCount, terms + neighbor_terms.log_normalizer, kTermBytes);
@@ -214,13 +229,18 @@ class HeadGroup {
       }
       if constexpr (kHasSlopes) {
         constexpr hn::CappedTag<uint32_t, kSlotCount> kSlots;
-        const EdgeIndex entry = first_entry + edge;
-        duplicate_index_ =
-            entry > row_begin_ && neighbors_[entry - 1] == neighbors[edge] ? duplicate_index_ + 1 : 0;
-        hn::StoreU(hn::Set(kSlots, hash_edge(mask_key, read_mask_key(terms), duplicate_index_)), kSlots,
-                   edge_hashes_ + edge * kSlotCount);
+        uint32_t hash = hash_edge(mask_key, read_mask_key(terms), 0);
+        if (std::exchange(previous_neighbor, neighbor) == neighbor) [[unlikely]] {
+          // The index is reset only here, from the edge before the previous one.
+          const bool continues_run =
+              first_entry + edge >= row_begin_ + 2 && neighbors_[first_entry + edge - 2] == neighbor;
+          duplicate_index = continues_run ? duplicate_index + 1 : 1;
+          hash = hash_edge(mask_key, read_mask_key(terms), duplicate_index);
+        }
+        hn::StoreU(hn::Set(kSlots, hash), kSlots, edge_hashes_ + edge * kSlotCount);
       }
     }
+    duplicate_index_ = duplicate_index;
     const size_t feature_count = edge_terms_.weights.row_count;
     for (size_t feature = 0; feature < feature_count; ++feature) {
       constexpr hn::CappedTag<float, kSlotCount> kSlots;
@@ -252,7 +272,7 @@ class HeadGroup {
     };
     for (size_t column = first_column_; column < end_column_; column += kLaneCount) {
       for (size_t edge = 0; edge < edge_count; ++edge) {
-        const FloatVector coefficients = hn::LoadU(kFloats, sloped_coefficients_ + edge * slot_count_);
+        const FloatVector coefficients = hn::LoadU(kFloats, sloped_coefficients_ + edge * get_slot_count());
         terms[edge] =
             hn::Mul(hn::TableLookupLanes(coefficients, load_lane_heads(column)),
                     Float32Format::load_values(values_.get_row(neighbors_[first_entry + edge]) + column));
@@ -261,7 +281,7 @@ class HeadGroup {
     }
     for (size_t edge = 0; edge < edge_count; ++edge) {
       terms[edge] = hn::IfThenElseZero(hn::FirstN(kFloats, head_count_),
-                                       hn::LoadU(kFloats, alignments_ + edge * slot_count_));
+                                       hn::LoadU(kFloats, alignments_ + edge * get_slot_count()));
     }
     add_terms(hn::Set(kFloats, -1), edge_terms_.head_sums, first_head_);
   }
@@ -271,7 +291,7 @@ class HeadGroup {
   HWY_INLINE void compute_coefficients(size_t edge_count, RowState& state) {
     const WordVector multipliers =
         get_bits(repeat_heads(get_floats(load_words(&kHeadMultipliers[first_head_]))));
-    for (size_t index = 0; index < edge_count * slot_count_; index += kLaneCount) {
+    for (size_t index = 0; index < edge_count * get_slot_count(); index += kLaneCount) {
       // Zeroing the unused lanes keeps slow subnormal values out of the arithmetic.
       const auto is_used = find_used_lanes(index, edge_count);
       const FloatVector score = hn::Add(state.score, hn::MaskedLoad(is_used, kFloats, scores_ + index));
@@ -303,6 +323,12 @@ class HeadGroup {
   HWY_INLINE void add_columns(const uint32_t* neighbors, size_t edge_count, float* sums,
                               float* sloped_sums) const {
     size_t column = first_column_;
+    // Few registers have no room for the permutations of other heads.
+    if constexpr (kHasWholeVectors) {
+      for (; column + 4 * kLaneCount <= end_column_; column += 4 * kLaneCount) {
+        add_rows<4, kHasWholeVectors>(neighbors, edge_count, column, sums, sloped_sums);
+      }
+    }
     for (; column + 2 * kLaneCount <= end_column_; column += 2 * kLaneCount) {
       add_rows<2, kHasWholeVectors>(neighbors, edge_count, column, sums, sloped_sums);
     }
@@ -320,6 +346,11 @@ class HeadGroup {
     // The sums are one dependency chain, which leaves time to prefetch a later edge.
     const size_t distance =
         neighbors + edge_count + kPrefetchEdgeCount <= neighbors_end_ ? kPrefetchEdgeCount : 0;
+    size_t heads[kCount];
+    HALOGRAPH_UNROLL
+    for (size_t part = 0; part < kCount; ++part) {
+      heads[part] = kHasOneHead ? 0 : column_heads_[column + part * kLaneCount] & (kLaneCount - 1);
+    }
     for (size_t edge = 0; edge < edge_count; ++edge) {
       const uint32_t later_neighbor = neighbors[edge + distance];
       __builtin_prefetch(neighbor_terms_.get_row(later_neighbor));
@@ -334,14 +365,14 @@ class HeadGroup {
           const size_t part_column = column + size_t{part} * kLaneCount;
           const FloatVector factors =
               kHasWholeVectors
-                  ? hn::Set(kFloats, coefficients[column_heads_[part_column] & (kLaneCount - 1)])
+                  ? hn::Set(kFloats, coefficients[heads[part]])
                   : hn::TableLookupLanes(hn::LoadU(kFloats, coefficients), load_lane_heads(part_column));
           totals.parts[part] = hn::MulAdd(factors, values.parts[part], totals.parts[part]);
         }
       };
-      add_products(coefficients_ + edge * slot_count_, sums);
+      add_products(coefficients_ + edge * get_slot_count(), sums);
       if constexpr (kHasSlopes) {
-        add_products(sloped_coefficients_ + edge * slot_count_, sloped_sums);
+        add_products(sloped_coefficients_ + edge * get_slot_count(), sloped_sums);
       }
     }
     store_vectors<Float32Format>(sums, sum_row + column);
@@ -354,13 +385,15 @@ class HeadGroup {
   HWY_INLINE void normalize_sums(const RowState& state, float* sums, float* sloped_sums) const {
     const FloatVector inverse_total = hn::Div(hn::Set(kFloats, 1), state.total);
     for (size_t column = first_column_; column < end_column_; column += kLaneCount) {
-      const auto heads = load_lane_heads(column);
-      const FloatVector scale = hn::TableLookupLanes(inverse_total, heads);
+      const auto select_heads = [&](FloatVector values) HALOGRAPH_INLINE {
+        return kHasOneHead ? values : hn::TableLookupLanes(values, load_lane_heads(column));
+      };
+      const FloatVector scale = select_heads(inverse_total);
       const FloatVector aggregate = hn::Mul(hn::LoadU(kFloats, sums + column), scale);
       hn::StoreU(aggregate, kFloats, sums + column);
       if constexpr (kHasSlopes) {
-        const FloatVector difference = hn::NegMulAdd(hn::TableLookupLanes(state.sloped_total, heads),
-                                                     aggregate, hn::LoadU(kFloats, sloped_sums + column));
+        const FloatVector difference = hn::NegMulAdd(select_heads(state.sloped_total), aggregate,
+                                                     hn::LoadU(kFloats, sloped_sums + column));
         hn::StoreU(hn::Mul(difference, scale), kFloats, sloped_sums + column);
       }
     }
@@ -382,7 +415,7 @@ class HeadGroup {
   uint32_t threshold_;
   float mask_scale_;
   EdgeIndex row_begin_ = 0;
-  uint32_t duplicate_index_ = 0;  // of the last edge of gather_terms
+  uint32_t duplicate_index_ = 0;  // of the last duplicate edge of gather_terms
   // One block of edges, with slot_count_ values each. A whole vector can be read at any edge.
   static constexpr size_t kBlockSize = kBlockEdgeCount * kLaneCount;
   alignas(kCacheLineBytes) float scores_[kBlockSize];
@@ -393,16 +426,23 @@ class HeadGroup {
   float sloped_coefficients_[kBlockSize];
 };
 
-template <Pass kPass>
-void aggregate_rows(const AttentionOperands& operands, RowRange rows, const Outputs& outputs) {
+template <Pass kPass, bool kHasOneHead>
+HWY_NOINLINE void aggregate_head_groups(const AttentionOperands& operands, RowRange rows,
+                                        const Outputs& outputs) {
   const EdgeIndex* offsets = operands.edges.offsets.data();
   for (uint32_t first_head = 0; first_head < operands.heads.count; first_head += kLaneCount) {
-    HeadGroup<kPass> group(operands, first_head);
+    HeadGroup<kPass, kHasOneHead> group(operands, first_head);
     for (uint32_t row = rows.begin; row < rows.end; ++row) {
       prefetch_during_row(row, outputs.sums.column_count, /*cycles_per_vector=*/64);
       group.aggregate_row(row, offsets[row], offsets[row + 1], outputs, row - rows.begin);
     }
   }
+}
+
+template <Pass kPass>
+void aggregate_rows(const AttentionOperands& operands, RowRange rows, const Outputs& outputs) {
+  (operands.heads.count == 1 ? aggregate_head_groups<kPass, true>
+                             : aggregate_head_groups<kPass, false>)(operands, rows, outputs);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "kernels/attention.h"
+#include "kernels/column_groups.h"
 #include "kernels/elementwise.h"
 #include "kernels/rows.h"
 #include "kernels/sparse_features.h"
@@ -185,6 +186,11 @@ class AttentionLayer final : public Layer {
   // The dot product of each head's columns, in scratch memory.
   MatrixView multiply_heads(Tile& tile, const MatrixView& left, const MatrixView& right) const {
     const MatrixView sums = tile.allocate_rows(kFloat32, heads_.count);
+    // The product below has kColumnAlignment outputs, whatever the number of heads.
+    if (heads_.count == 1) {
+      compute_group_products({left}, {right}, {1, width_}, sums);
+      return sums;
+    }
     const MatrixView products = Tile(tile).allocate_rows(kFloat32, width_);
     multiply_elements(left, right, products);
     multiply_rows(products, head_sums_.forward, sums);
