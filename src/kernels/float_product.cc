@@ -91,25 +91,29 @@ HWY_INLINE const uint32_t* get_words(const float* values) {
   return reinterpret_cast<const uint32_t*>(values);
 }
 
-// With 16 registers, more rows than kBlockRowCount hide the latency of a multiply-add.
-constexpr size_t kTallRowCount = kBlockRowCount == 4 ? 6 : kBlockRowCount;
+// The rows of a block with kLineCount lines. With 16 registers, its 12 sums hide the latency of a
+// multiply-add.
+template <size_t kLineCount>
+constexpr size_t kTallRowCount = kBlockRowCount == 4 ? 6 / kLineCount : kBlockRowCount;
 
 // Calls body.operator()<kRowCount>(first_row) for blocks that cover whole strips.
-template <typename Body>
+template <size_t kLineCount = 1, typename Body>
 HWY_INLINE void visit_row_blocks(size_t row_count, const Body& body) {
+  constexpr size_t kTallCount = kTallRowCount<kLineCount>;
+  constexpr size_t kShortCount = std::bit_floor(kTallCount);
   size_t row = 0;
-  if constexpr (kTallRowCount != kBlockRowCount) {
-    for (; row + kTallRowCount <= row_count && row + 2 * kBlockRowCount != row_count; row += kTallRowCount) {
-      body.template operator()<kTallRowCount>(row);
+  if constexpr (kTallCount != kShortCount) {
+    for (; row + kTallCount <= row_count && row + 2 * kShortCount != row_count; row += kTallCount) {
+      body.template operator()<kTallCount>(row);
     }
   }
-  for (; row < row_count; row += kBlockRowCount) {
-    body.template operator()<kBlockRowCount>(row);
+  for (; row < row_count; row += kShortCount) {
+    body.template operator()<kShortCount>(row);
   }
 }
 
 size_t count_tall_blocks(size_t row_count, size_t column_count) {
-  return count_blocks(row_count, column_count) * kBlockRowCount / kTallRowCount;
+  return count_blocks(row_count, column_count) * kBlockRowCount / kTallRowCount<1>;
 }
 
 // Copies the first `part_count` parts. Each block has one line of each of its rows for each 16 columns in
@@ -135,34 +139,49 @@ HWY_NOINLINE const uint32_t* pack_inputs(FloatRows inputs, size_t part_count, si
   return tile;
 }
 
-struct PackedProduct {
-  const uint32_t* inputs;  // from pack_inputs
+struct DenseProduct {
+  FloatRows inputs;
+  const uint32_t* packed_inputs;  // from pack_inputs, or null
   size_t row_count;
   size_t depth;
-  size_t line_stride;  // of the weights
 };
 
 // `weights` and `bias` begin with the block's columns.
-template <size_t kLineCount>
-HWY_NOINLINE void multiply_columns(PackedProduct product, const float* weights, const float* bias,
+template <size_t kLineCount, bool kIsPacked>
+HWY_NOINLINE void multiply_columns(const DenseProduct& given_product, const float* weights, const float* bias,
                                    size_t column, RowOutput output, LinePrefetcher& given_prefetcher) {
   constexpr size_t kPartCount = kLineCount * kLineVectorCount;
+  const DenseProduct product = given_product;
+  const FloatRows& inputs = product.inputs;
+  const size_t line_stride = inputs.get_column_count() * kLineWordCount;
+  const size_t part_bytes = inputs.part_column_count * sizeof(float);
+  const uintptr_t part_distance =
+      reinterpret_cast<uintptr_t>(inputs.parts[1]) - reinterpret_cast<uintptr_t>(inputs.parts[0]);
   LinePrefetcher prefetcher = given_prefetcher;
-  const uint32_t* left = product.inputs;
-  visit_row_blocks(product.row_count, [&]<size_t kRowCount>(size_t first_row) HALOGRAPH_INLINE {
+  visit_row_blocks<kLineCount>(product.row_count, [&]<size_t kRowCount>(size_t first_row) HALOGRAPH_INLINE {
     FloatVector sums[kRowCount][kPartCount];
+    uintptr_t rows[kRowCount];
     visit_block<kRowCount, kPartCount>([&](size_t row, size_t part) HALOGRAPH_INLINE {
       sums[row][part] = bias != nullptr ? hn::LoadU(kFloats, bias + part * kLaneCount) : hn::Zero(kFloats);
+      rows[row] = kIsPacked ? reinterpret_cast<uintptr_t>(product.packed_inputs + first_row * product.depth +
+                                                          row * kLineWordCount)
+                            : reinterpret_cast<uintptr_t>(inputs.parts[0]) +
+                                  inputs.get_row_offset(first_row + row) * sizeof(float);
     });
+    uintptr_t offset = 0;  // from each of `rows` to its next line
     const uint32_t* right = get_words(weights);
     for (const uint32_t* end = right + product.depth * kLineWordCount; right < end;
-         right += kColumnAlignment * kLineWordCount, left += kRowCount * kLineWordCount) {
+         right += kColumnAlignment * kLineWordCount) {
       prefetcher.prefetch_next();
       visit_block<kColumnAlignment, 1>([&](size_t term, size_t /*part*/) HALOGRAPH_INLINE {
-        add_outer_product<FloatProducts>([&](size_t row)
-                                             HALOGRAPH_INLINE { return left + row * kLineWordCount + term; },
-                                         right + term * kLineWordCount, product.line_stride, sums);
+        const auto get_left = [&](size_t row) HALOGRAPH_INLINE {
+          // NOLINTNEXTLINE(performance-no-int-to-ptr): one offset serves the rows of both parts.
+          return reinterpret_cast<const uint32_t*>(rows[row] + offset) + term;
+        };
+        add_outer_product<FloatProducts>(get_left, right + term * kLineWordCount, line_stride, sums);
       });
+      offset += kIsPacked ? kRowCount * kCacheLineBytes : kCacheLineBytes;
+      offset = !kIsPacked && offset == part_bytes ? part_distance : offset;
     }
     finish_block(sums, [&](size_t row) HALOGRAPH_INLINE { return first_row + row; }, column, output);
   });
@@ -171,14 +190,21 @@ HWY_NOINLINE void multiply_columns(PackedProduct product, const float* weights, 
 
 void multiply_dense_parts(const FloatRows& inputs, size_t part_count, size_t row_count, const float* weights,
                           const float* bias, const RowOutput& output, const PrefetchedRows& prefetched) {
-  const PackedProduct product = {pack_inputs(inputs, part_count, row_count), row_count,
-                                 part_count * inputs.part_column_count,
-                                 inputs.get_column_count() * kLineWordCount};
+  DenseProduct product = {inputs, nullptr, row_count, part_count * inputs.part_column_count};
   LinePrefetcher prefetcher(
       prefetched, count_tall_blocks(row_count, output.column_count) * product.depth / kColumnAlignment);
+#ifdef HALOGRAPH_X86
+  // One block of columns reads each input once, before it may overwrite it, so a copy would not pay.
+  if (output.column_count <= 2 * kColumnAlignment) {
+    return (output.column_count == kColumnAlignment
+                ? multiply_columns<1, false>
+                : multiply_columns<2, false>)(product, weights, bias, 0, output, prefetcher);
+  }
+#endif
+  product.packed_inputs = pack_inputs(inputs, part_count, row_count);
   visit_block_columns(output.column_count, [&]<size_t kLineCount>(size_t column) HALOGRAPH_INLINE {
-    multiply_columns<kLineCount>(product, weights + column * inputs.get_column_count(),
-                                 bias != nullptr ? bias + column : nullptr, column, output, prefetcher);
+    multiply_columns<kLineCount, true>(product, weights + column * inputs.get_column_count(),
+                                       bias != nullptr ? bias + column : nullptr, column, output, prefetcher);
   });
 }
 
@@ -226,6 +252,12 @@ template <size_t kWidth, typename GetLine>
 HWY_NOINLINE void add_nonzero_terms(SparseFactors sparse, GetLine get_line, float* sums, size_t sum_stride,
                                     LinePrefetcher& prefetcher) {
   constexpr size_t kLineCount = kWidth / kColumnAlignment;
+  // A table takes fewer instructions than a multiplication.
+  size_t factor_offsets[kMaskDepth];
+#pragma omp simd
+  for (uint32_t term = 0; term < kMaskDepth; ++term) {
+    factor_offsets[term] = uint64_t{term} * static_cast<uint32_t>(sparse.term_step);
+  }
   for (uint64_t mask : sparse.masks) {
     prefetcher.prefetch_next();
     FloatVector totals[kLineCount][kLineVectorCount];
@@ -239,7 +271,7 @@ HWY_NOINLINE void add_nonzero_terms(SparseFactors sparse, GetLine get_line, floa
     });
     for (; mask != 0; mask &= mask - 1) {
       const size_t term = hwy::Num0BitsBelowLS1Bit_Nonzero64(mask);
-      const FloatVector factor = hn::Set(kFloats, sparse.factors[term * sparse.term_step]);
+      const FloatVector factor = hn::Set(kFloats, sparse.factors[factor_offsets[term]]);
       visit_totals([&](FloatVector& total, size_t line, size_t offset) HALOGRAPH_INLINE {
         total = hn::MulAdd(factor, hn::LoadU(kFloats, get_line(term, line) + offset), total);
       });
@@ -262,24 +294,61 @@ bool has_enough_zeros(std::span<const uint64_t> masks, size_t value_count) {
 
 HWY_INLINE auto find_zeros(const float* values) { return hn::Eq(load_words(values), hn::Zero(kWords)); }
 
-// By column, its nonzero rows.
-void find_nonzero_rows(const float* values, size_t row_count, std::span<uint64_t> masks) {
+// For kLineCount lines of columns, writes the nonzero rows of each to `masks`, and adds its sum to `sums`
+// unless that is null.
+template <size_t kLineCount>
+HWY_INLINE void scan_lines(const float* values, size_t row_count, size_t stride, uint64_t* masks,
+                           float* sums) {
+  constexpr size_t kPartCount = kLineCount * kLineVectorCount;
   constexpr size_t kWordBits = 32;
-  for (size_t column = 0; column < masks.size(); column += kLaneCount) {
-    uint32_t halves[2][kLaneCount];
-    for (size_t half = 0; half < 2; ++half) {
-      WordVector bits = hn::Zero(kWords);
-      WordVector row_bit = hn::Set(kWords, 1);
-      for (size_t row = half * kWordBits; row < std::min(row_count, (half + 1) * kWordBits); ++row) {
-        bits = hn::Or(bits, hn::IfThenZeroElse(find_zeros(values + row * masks.size() + column), row_bit));
+  uint32_t row_bits[2][kPartCount * kLaneCount];
+  FloatVector totals[2][kPartCount];  // of the even and the odd rows
+  const auto visit_parts = [](const auto& body) HALOGRAPH_INLINE {
+    visit_block<kLineCount, kLineVectorCount>([&](size_t line, size_t part)
+                                                  HALOGRAPH_INLINE { body(line * kLineVectorCount + part); });
+  };
+  visit_parts([&](size_t part) HALOGRAPH_INLINE { totals[0][part] = totals[1][part] = hn::Zero(kFloats); });
+  for (size_t half = 0; half < 2; ++half) {
+    WordVector bits[kPartCount];
+    visit_parts([&](size_t part) HALOGRAPH_INLINE { bits[part] = hn::Zero(kWords); });
+    WordVector row_bit = hn::Set(kWords, 1);
+    for (size_t row = half * kWordBits; row < std::min(row_count, (half + 1) * kWordBits); row += 2) {
+      visit_block<2, 1>([&](size_t parity, size_t /*part*/) HALOGRAPH_INLINE {
+        visit_parts([&](size_t part) HALOGRAPH_INLINE {
+          const float* address = values + (row + parity) * stride + part * kLaneCount;
+          totals[parity][part] = hn::Add(totals[parity][part], hn::LoadU(kFloats, address));
+          bits[part] = hn::Or(bits[part], hn::IfThenZeroElse(find_zeros(address), row_bit));
+        });
         row_bit = hn::Add(row_bit, row_bit);
-      }
-      hn::StoreU(bits, kWords, halves[half]);
+      });
     }
-    for (size_t lane = 0; lane < kLaneCount; ++lane) {
-      masks[column + lane] = halves[0][lane] | uint64_t{halves[1][lane]} << kWordBits;
-    }
+    visit_parts([&](size_t part)
+                    HALOGRAPH_INLINE { hn::StoreU(bits[part], kWords, row_bits[half] + part * kLaneCount); });
   }
+#pragma omp simd
+  for (size_t column = 0; column < kPartCount * kLaneCount; ++column) {
+    masks[column] = row_bits[0][column] | uint64_t{row_bits[1][column]} << kWordBits;
+  }
+  if (sums != nullptr) {
+    visit_parts([&](size_t part) HALOGRAPH_INLINE {
+      float* address = sums + part * kLaneCount;
+      hn::StoreU(hn::Add(hn::LoadU(kFloats, address), hn::Add(totals[0][part], totals[1][part])), kFloats,
+                 address);
+    });
+  }
+}
+
+// By column, its nonzero rows. Also adds its sum to `sums`, unless that is null.
+std::span<const uint64_t> scan_columns(const float* values, size_t row_count, size_t column_count,
+                                       float* sums) {
+  const std::span masks = allocate_buffer<uint64_t>(column_count);
+  for (size_t column = 0; column < column_count; column += 2 * kColumnAlignment) {
+    float* line_sums = sums != nullptr ? sums + column : nullptr;
+    column + kColumnAlignment < column_count
+        ? scan_lines<2>(values + column, row_count, column_count, &masks[column], line_sums)
+        : scan_lines<1>(values + column, row_count, column_count, &masks[column], line_sums);
+  }
+  return masks;
 }
 
 // By kMaskDepth columns of the last part and then by row, its nonzero columns.
@@ -333,20 +402,22 @@ void add_sparse_columns(const SparseFactors& sparse, const FloatRows& inputs, st
 }
 
 // sums += transpose(factors) * inputs, unless that returns false because `factors` have too few zeros or the
-// shapes do not suit. Its choice is the same with AVX2 and AVX-512.
-bool add_sparse_product(const float* factors, size_t factor_count, const FloatRows& inputs,
-                        std::span<const size_t> offsets, float* sums, const PrefetchedRows& prefetched) {
+// shapes do not suit. Its choice is the same with AVX2 and AVX-512. In either case, it adds the sums of the
+// factors' columns to `factor_sums` unless that is null.
+bool add_sparse_product(const float* factors, size_t factor_count, float* factor_sums,
+                        const FloatRows& inputs, std::span<const size_t> offsets, float* sums,
+                        const PrefetchedRows& prefetched) {
   const auto has_groups = [&](size_t width) {
     return kLaneCount > 1 && inputs.get_column_count() % width == 0 &&
            inputs.part_column_count % (width / 2) == 0;
   };
   // With fewer factors, the masks cost more than they save.
-  if (factor_count <= kColumnAlignment || !has_groups(kNarrowGroupWidth)) {
+  const bool has_suitable_shape = factor_count > kColumnAlignment && has_groups(kNarrowGroupWidth);
+  if (!has_suitable_shape && factor_sums == nullptr) {
     return false;
   }
-  const std::span masks = allocate_buffer<uint64_t>(factor_count);
-  find_nonzero_rows(factors, offsets.size(), masks);
-  if (!has_enough_zeros(masks, factor_count * offsets.size())) {
+  const std::span masks = scan_columns(factors, offsets.size(), factor_count, factor_sums);
+  if (!has_suitable_shape || !has_enough_zeros(masks, factor_count * offsets.size())) {
     return false;
   }
   const SparseFactors sparse = {masks, factors, 1, factor_count};
@@ -401,14 +472,14 @@ void add_tile_gradient(const FloatRows& gradient, const FloatRows& inputs, size_
   };
   const size_t output_count = gradient.part_column_count;
   const size_t width = inputs.part_column_count;
-  if (add_sparse_product(gradient.parts[0], output_count, inputs, list_offsets(inputs), sums.by_output,
-                         prefetched)) {
+  if (add_sparse_product(gradient.parts[0], output_count, sums.bias, inputs, list_offsets(inputs),
+                         sums.by_output, prefetched)) {
     return;
   }
   // A normalization leaves no zeros in the gradient.
   size_t part_count = inputs.part_count;
   if (part_count > 0 && inputs.rows == nullptr &&
-      add_sparse_product(inputs.parts[part_count - 1], width, gradient, list_offsets(gradient),
+      add_sparse_product(inputs.parts[part_count - 1], width, nullptr, gradient, list_offsets(gradient),
                          sums.by_input + (part_count - 1) * width * output_count,
                          part_count > 1 ? PrefetchedRows() : prefetched)) {
     --part_count;

@@ -45,6 +45,7 @@ void multiply_float_rows(const FloatRows& inputs, uint32_t row_count, const floa
 struct FloatGradientSums {
   float* by_output = nullptr;
   float* by_input = nullptr;
+  float* bias = nullptr;  // the sums of the gradient's columns
 };
 
 // sums += transpose(gradient) * inputs. `gradient` has one part with consecutive rows. It or the last part of

@@ -135,7 +135,17 @@ HWY_INLINE FloatVector reduce_rows(const GetVector& get_vector, [[maybe_unused]]
   if constexpr (kRowCount > 1) {
     const FloatVector lower = reduce_rows<kRowCount / 2>(get_vector, combine, first_row);
     const FloatVector upper = reduce_rows<kRowCount / 2>(get_vector, combine, first_row + kRowCount / 2);
+#if HWY_TARGET == HWY_AVX2
+    // The same sums, of which only the last crosses the halves of a vector.
+    if constexpr (kRowCount == kLaneCount) {
+      return combine(hn::ConcatLowerLower(kFloats, upper, lower),
+                     hn::ConcatUpperUpper(kFloats, upper, lower));
+    }
+    return combine(FloatVector{_mm256_shuffle_ps(lower.raw, upper.raw, 0x88)},
+                   FloatVector{_mm256_shuffle_ps(lower.raw, upper.raw, 0xdd)});
+#else
     return combine(hn::ConcatEven(kFloats, upper, lower), hn::ConcatOdd(kFloats, upper, lower));
+#endif
   }
 #endif
   return get_vector(first_row);

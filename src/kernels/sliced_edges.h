@@ -36,6 +36,8 @@ class SlicedEdges {
 
   // The codes of this many entries add up in 16 bits. Wider sums have kMaxSharedLength terms, and so 20 bits.
   static constexpr uint32_t kShortSumLength = INT16_MAX / kMaxInt16Code;
+  // A mean is at most its largest source, so it has room for steps that are this many times finer.
+  static constexpr float kMeanFactor = kShortSumLength;
 
   // Has `length` entries for each slot, interleaved. Shorter slots are padded with the row of zeros.
   struct Slice {
@@ -91,9 +93,13 @@ class SlicedEdges {
   // kMaxInt16Code.
   void multiply_codes(size_t block_index, const int16_t* codes, const float* steps,
                       const RowOutput& output) const;
-  // The same, where the sums times `factor` are the output's codes. No source exceeds `max_code`.
-  void multiply_codes(size_t block_index, const int16_t* codes, uint32_t max_code, float factor,
-                      const CodeOutput& output) const;
+  // The same for sources without a negative code, where the sums times kMeanFactor are the output's codes. Of
+  // the output's optional steps, it has only row_scales.
+  void average_codes(size_t block_index, const int16_t* codes, const CodeOutput& output) const;
+  // The same for sources of at most `max_code`, where the sums are the output's codes. Of the output's
+  // optional steps, it has only the addend and the masks.
+  void sum_gradient_codes(size_t block_index, const int16_t* codes, uint32_t max_code,
+                          const CodeOutput& output) const;
 
  private:
   struct BlockOffsets {

@@ -1,8 +1,6 @@
 // The aggregation kernels of SlicedEdges.
 #include "kernels/sliced_edges.h"
 
-#include <vector>
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernels/sliced_product.cc"
 #include <hwy/foreach_target.h>
@@ -22,6 +20,7 @@ template <typename Index>
 struct FloatOperands {
   static constexpr size_t kMinLineCount = 1;
   static constexpr size_t kMaxLineCount = kLaneCount > 1 ? 4 : 1;
+  static constexpr bool kHasShortSums = false;
 
   // Sums the entries from `begin` to `end` of kCount slots, from `column` on.
   template <size_t kCount, size_t kPartCount>
@@ -86,43 +85,64 @@ HWY_INLINE void add_integers(IntegerVector terms, IntegerVector& sums) {
   sums.raw = raw;
 }
 
-// The same for codes. It sums both halves of a word together, and the high halves alone. Each vector of codes
-// so gives a vector of its even columns and then one of its odd columns.
+// Which sources and which steps of a CodeOutput an aggregation of codes has.
+enum class CodeMode : uint8_t { kValues, kMeans, kGradients };
+
+// The same for codes. It sums whole words, and their high halves alone. Each vector of codes so gives a
+// vector of its even columns and then one of its odd columns.
+template <CodeMode kMode>
 struct CodeOperands {
   static constexpr size_t kMinLineCount = 2;
   static constexpr size_t kMaxLineCount = 2;
   static constexpr size_t kPartCount = 2 * kCodeBlockVectorCount;
+  static constexpr bool kHasShortSums = kMode == CodeMode::kGradients;
 
   template <size_t kCount>
   HWY_INLINE void sum_entries(size_t first_slot, RowRange range, size_t column,
                               FloatVector (&sums)[kCount][kPartCount]) const {
+    constexpr size_t kLength = SlicedEdges::kShortSumLength;
+    constexpr bool kIsSigned = kMode != CodeMode::kMeans;
+    // This keeps the low half of a signed sum positive.
+    constexpr int32_t kOffset = kIsSigned ? 0x8000 : 0;
+    const auto group_count = static_cast<int32_t>(divide_rounding_up(range.get_row_count(), kLength));
     IntegerVector totals[kCount][kPartCount];
-    visit_block<kCount, kPartCount>([&](size_t slot, size_t part)
-                                        HALOGRAPH_INLINE { totals[slot][part] = hn::Zero(kIntegers); });
-    const uint16_t* end = columns + range.end * kSlotCount;
-    for (const uint16_t* entries = columns + range.begin * kSlotCount + first_slot; entries < end;
-         entries += SlicedEdges::kShortSumLength * kSlotCount) {
+    visit_block<kCount, kPartCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
+      totals[slot][part] = hn::Set(kIntegers, part % 2 == 0 ? -kOffset * group_count : 0);
+    });
+    const uint16_t* entries = columns + range.begin * kSlotCount + first_slot;
+    const auto add_groups = [&]<size_t kTermCount>() HALOGRAPH_INLINE {
       visit_block<kCount, 1>([&](size_t slot, size_t /*part*/) HALOGRAPH_INLINE {
         HalfVector halves[kCodeBlockVectorCount];
-        visit_block<SlicedEdges::kShortSumLength, kCodeBlockVectorCount>(
-            [&](size_t term, size_t part) HALOGRAPH_INLINE {
-              const int16_t* source = sources + column + entries[term * kSlotCount + slot] * stride;
-              const HalfVector codes = load_codes(source + part * kHalfCount);
-              halves[part] = term == 0 ? codes : hn::Add(halves[part], codes);
-            });
+        visit_block<kTermCount, kCodeBlockVectorCount>([&](size_t term, size_t part) HALOGRAPH_INLINE {
+          const int16_t* source =
+              sources + column + entries[term * kSlotCount + slot] * stride + part * kHalfCount;
+          if (term == 0) {
+            halves[part] = hn::Add(load_codes(source), get_halves(hn::Set(kWords, kOffset)));
+          } else {
+            add_codes(source, halves[part]);
+          }
+        });
         visit_block<1, kCodeBlockVectorCount>([&](size_t /*row*/, size_t part) HALOGRAPH_INLINE {
-          IntegerVector& both = totals[slot][2 * part];
-          IntegerVector& high = totals[slot][2 * part + 1];
-          add_integers({HALOGRAPH_X86(madd_epi16)(halves[part].raw, hn::Set(kHalves, 1).raw)}, both);
-          add_integers(hn::ShiftRight<16>(hn::BitCast(kIntegers, halves[part])), high);
+          const IntegerVector words = hn::BitCast(kIntegers, halves[part]);
+          add_integers(words, totals[slot][2 * part]);
+          add_integers(kIsSigned ? hn::ShiftRight<16>(words)
+                                 : hn::BitCast(kIntegers, hn::ShiftRight<16>(hn::BitCast(kWords, words))),
+                       totals[slot][2 * part + 1]);
         });
       });
+      entries += kTermCount * kSlotCount;
+    };
+    // Without a sign, 16 bits hold twice as many terms.
+    for (int32_t count = kIsSigned ? 0 : group_count / 2; count > 0; --count) {
+      add_groups.template operator()<2 * kLength>();
+    }
+    for (int32_t count = kIsSigned ? group_count : group_count % 2; count > 0; --count) {
+      add_groups.template operator()<kLength>();
     }
     visit_block<kCount, kPartCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
-      const IntegerVector total =
-          part % 2 == 0 ? hn::Sub(totals[slot][part], totals[slot][part | 1]) : totals[slot][part];
+      const IntegerVector high = totals[slot][part | 1];
       sums[slot][part] =
-          hn::Mul(hn::ConvertTo(kFloats, total), hn::LoadU(kFloats, steps + column + part * kLaneCount));
+          hn::ConvertTo(kFloats, part % 2 == 0 ? hn::Sub(totals[slot][part], hn::ShiftLeft<16>(high)) : high);
     });
   }
 
@@ -135,8 +155,10 @@ struct CodeOperands {
       };
       const FloatVector even = get_part(0);
       const FloatVector odd = get_part(1);
-      sums[slot][2 * part] = hn::InterleaveLower(kFloats, even, odd);
-      sums[slot][2 * part + 1] = hn::InterleaveUpper(kFloats, even, odd);
+      const float* part_steps = steps + column + part * kHalfCount;
+      sums[slot][2 * part] = hn::Mul(hn::InterleaveLower(kFloats, even, odd), hn::LoadU(kFloats, part_steps));
+      sums[slot][2 * part + 1] =
+          hn::Mul(hn::InterleaveUpper(kFloats, even, odd), hn::LoadU(kFloats, part_steps + kLaneCount));
     });
     finish_block(sums, get_row, column, output);
   }
@@ -145,56 +167,82 @@ struct CodeOperands {
   HWY_INLINE void finish_sums(FloatVector (&sums)[kCount][kPartCount], const GetRow& get_row, size_t column,
                               const CodeOutput& output) const {
     HWY_ALIGN static constexpr uint8_t kOrder[] = {0, 1, 8, 9, 2, 3, 10, 11, 4, 5, 12, 13, 6, 7, 14, 15};
-    if (const float* row_scales = output.row_scales) {
+    if constexpr (kMode == CodeMode::kMeans) {
       visit_block<kCount, kPartCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
-        sums[slot][part] = hn::Mul(sums[slot][part], hn::Set(kFloats, row_scales[get_row(slot)]));
+        const FloatVector scale = hn::Set(kFloats, output.row_scales[get_row(slot)]);
+        sums[slot][part] =
+            hn::Mul(sums[slot][part], hn::Mul(scale, hn::Set(kFloats, SlicedEdges::kMeanFactor)));
       });
     }
-    HalfVector codes[kCodeBlockVectorCount][kCount];
-    visit_block<kCodeBlockVectorCount, kCount>([&](size_t part, size_t slot) HALOGRAPH_INLINE {
+    HalfVector codes[kCount][kCodeBlockVectorCount];
+    visit_block<kCount, kCodeBlockVectorCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
       const HalfVector packed = pack_codes(sums[slot][2 * part], sums[slot][2 * part + 1]);
-      codes[part][slot] = get_halves(shuffle_bytes(hn::BitCast(kWords, packed), kOrder));
+      codes[slot][part] = get_halves(shuffle_bytes(hn::BitCast(kWords, packed), kOrder));
     });
-    add_and_finish(codes, get_row, column, output);
+    store_codes(codes, get_row, column, output);
   }
 
   // For a slice of at most short_length entries.
   HWY_INLINE void sum_short_slice(const Slice& slice, size_t column, const CodeOutput& output) const {
-    HalfVector sums[kCodeBlockVectorCount][kSlotCount];
-    visit_block<kCodeBlockVectorCount, kSlotCount>(
-        [&](size_t part, size_t slot) HALOGRAPH_INLINE { sums[part][slot] = hn::Zero(kHalves); });
+    HalfVector sums[kSlotCount][kCodeBlockVectorCount];
+    visit_block<kSlotCount, kCodeBlockVectorCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
+      sums[slot][part] = hn::Zero(kHalves);
+      if (part == 0) {
+        prefetch_line(output.addend + slice.rows[slot] * size_t{output.column_count} + column);
+      }
+    });
     const uint16_t* end = columns + size_t{slice.length} * kSlotCount;
     for (const uint16_t* entries = columns; entries < end; entries += 2 * kSlotCount) {
       visit_block<2 * kSlotCount, kCodeBlockVectorCount>([&](size_t index, size_t part) HALOGRAPH_INLINE {
         add_codes(sources + column + entries[index] * stride + part * kHalfCount,
-                  sums[part][index % kSlotCount]);
+                  sums[index % kSlotCount][part]);
       });
     }
-    size_t rows[kSlotCount];
-    visit_block<kSlotCount, 1>([&](size_t slot, size_t /*part*/)
-                                   HALOGRAPH_INLINE { rows[slot] = slice.rows[slot]; });
-    add_and_finish(sums, [&](size_t slot) HALOGRAPH_INLINE { return rows[slot]; }, column, output);
+    store_codes(sums, [&](size_t slot) HALOGRAPH_INLINE { return size_t{slice.rows[slot]}; }, column, output);
   }
 
+  // Takes one row at a time through the steps of this mode, which leaves few addresses to keep.
   template <size_t kCount, typename GetRow>
-  static HWY_INLINE void add_and_finish(HalfVector (&codes)[kCodeBlockVectorCount][kCount],
-                                        const GetRow& get_row, size_t column, const CodeOutput& output) {
-    if (output.addend != nullptr) {
-      visit_block<kCount, kCodeBlockVectorCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
-        const size_t row = std::min<size_t>(get_row(slot), output.addend_row_count);
-        const size_t index = column + part * kHalfCount;
-        codes[part][slot] = hn::SaturatedAdd(
-            codes[part][slot],
-            hn::MulFixedPoint15(load_codes(output.addend + row * output.column_count + index),
-                                load_codes(output.addend_factors + index)));
+  static HWY_INLINE void store_codes(const HalfVector (&codes)[kCount][kCodeBlockVectorCount],
+                                     const GetRow& get_row, size_t column, const CodeOutput& output) {
+    const size_t row_stride = output.column_count;
+    hn::Vec<decltype(kUnsignedHalves)> magnitudes[kCodeBlockVectorCount];
+    HalfVector addend_factors[kCodeBlockVectorCount];
+    visit_block<1, kCodeBlockVectorCount>([&](size_t /*row*/, size_t part) HALOGRAPH_INLINE {
+      magnitudes[part] = hn::LoadU(kUnsignedHalves, output.maxima + column + part * kHalfCount);
+      addend_factors[part] = kMode == CodeMode::kGradients
+                                 ? load_codes(output.addend_factors + column + part * kHalfCount)
+                                 : hn::Zero(kHalves);
+    });
+    visit_block<kCount, 1>([&](size_t slot, size_t /*part*/) HALOGRAPH_INLINE {
+      const size_t row = get_row(slot);
+      const size_t addend_row = row < output.addend_row_count ? row : output.addend_row_count;
+      int16_t* row_codes = output.codes + row * row_stride + column;
+      visit_block<1, kCodeBlockVectorCount>([&](size_t /*row*/, size_t part) HALOGRAPH_INLINE {
+        HalfVector result = codes[slot][part];
+        if constexpr (kMode == CodeMode::kGradients) {
+          const HalfVector addend =
+              load_codes(output.addend + addend_row * row_stride + column + part * kHalfCount);
+          const auto is_kept =
+              load_code_mask(output.masks + row * (row_stride / kMaskColumnsPerByte) +
+                             column / kMaskColumnsPerByte + part * kHalfCount / kMaskColumnsPerByte);
+          result = hn::IfThenElseZero(
+              is_kept, hn::SaturatedAdd(result, hn::MulFixedPoint15(addend, addend_factors[part])));
+        }
+        hn::StoreU(result, kHalves, row_codes + part * kHalfCount);
+        result = kMode == CodeMode::kGradients ? hn::Abs(result) : result;
+        magnitudes[part] = hn::Max(magnitudes[part], hn::BitCast(kUnsignedHalves, result));
       });
-    }
-    finish_codes(codes, get_row, column, output);
+    });
+    visit_block<1, kCodeBlockVectorCount>([&](size_t /*row*/, size_t part) HALOGRAPH_INLINE {
+      hn::StoreU(magnitudes[part], kUnsignedHalves, output.maxima + column + part * kHalfCount);
+    });
   }
 
   const int16_t* sources;
-  const float* steps;         // in the order of the sums
-  uint32_t short_length = 0;  // Up to this length, sums have 16 bits and are the output's codes.
+  const float* steps = nullptr;  // only for kValues
+  uint32_t short_length =
+      0;  // Up to this length, sums of kGradients have 16 bits and are the output's codes.
   const uint16_t* columns = nullptr;
   const float* weights = nullptr;  // unused
   size_t stride = 0;
@@ -207,7 +255,7 @@ HWY_INLINE void sum_four_rows(const Slice& slice, const Operands& operands, size
                               const Output& output) {
   constexpr size_t kPartCount = kLineCount * kLineVectorCount;
   constexpr size_t kCount = std::clamp<size_t>(kMaxSumCount / kPartCount, 1, kSlotCount);
-  if constexpr (std::is_same_v<Output, CodeOutput>) {
+  if constexpr (Operands::kHasShortSums) {
     if (slice.length <= operands.short_length) {
       return operands.sum_short_slice(slice, column, output);
     }
@@ -273,6 +321,8 @@ HWY_INLINE void prefetch_stream(const Value* values, size_t count) {
 template <uint32_t kColumnCount, typename Index, typename Operands, typename Output>
 HWY_NOINLINE void multiply_entries(SlicedEdges::Entries<Index> entries, Operands operands, Output output) {
   constexpr size_t kPrefetchDistanceBytes = 8192;
+  constexpr size_t kLineCount = std::min<size_t>(
+      kColumnCount != 0 ? kColumnCount / kColumnAlignment : SIZE_MAX, Operands::kMaxLineCount);
   const size_t stride = output.column_count = kColumnCount != 0 ? kColumnCount : output.column_count;
   const bool has_factor = std::is_same_v<Index, uint16_t> && (kColumnCount != 0 || entries.has_column_factor);
   operands.stride = has_factor ? stride / SlicedEdges::kColumnFactor : stride;
@@ -314,13 +364,12 @@ HWY_NOINLINE void multiply_entries(SlicedEdges::Entries<Index> entries, Operands
       prefetch_stream(entries.weights, entry_count);
       operands.weights = std::exchange(entries.weights, entries.weights + entry_count);
     }
-    sum_column_groups<kColumnCount != 0 ? kColumnCount / kColumnAlignment : Operands::kMaxLineCount>(
-        slice, operands, 0, output);
+    sum_column_groups<kLineCount>(slice, operands, 0, output);
     operands.columns += entry_count;
   }
 }
 
-// `kMinNarrowCount` and 32 are the frequent narrow widths of these operands.
+// `kMinNarrowCount`, 32 and 64 are the frequent narrow widths of these operands.
 template <uint32_t kMinNarrowCount, typename Index, typename Operands, typename Output>
 void select_width(const SlicedEdges::Entries<Index>& entries, const Operands& operands,
                   const Output& output) {
@@ -333,6 +382,9 @@ void select_width(const SlicedEdges::Entries<Index>& entries, const Operands& op
     }
     if (output.column_count == 2 * kColumnAlignment) {
       return multiply_entries<2 * kColumnAlignment>(entries, operands, output);
+    }
+    if (output.column_count == 4 * kColumnAlignment) {
+      return multiply_entries<4 * kColumnAlignment>(entries, operands, output);
     }
   }
   multiply_entries<0>(entries, operands, output);
@@ -354,20 +406,18 @@ void multiply_long_entries(const SlicedEdges::Entries<uint32_t>& entries, const 
 
 void aggregate_to_values(const SlicedEdges::Entries<uint16_t>& entries, const int16_t* codes,
                          const float* steps, const RowOutput& output) {
-  std::vector<float> sorted_steps(output.column_count);
-  for (size_t column = 0; column < output.column_count; ++column) {
-    const size_t index = column % kHalfCount;
-    sorted_steps[column - index + index % 2 * kLaneCount + index / 2] = steps[column];
-  }
-  select_width<kCodeBlockWidth>(entries, CodeOperands{codes, sorted_steps.data()}, output);
+  select_width<kCodeBlockWidth>(entries, CodeOperands<CodeMode::kValues>{codes, steps}, output);
 }
 
-void aggregate_to_codes(const SlicedEdges::Entries<uint16_t>& entries, const int16_t* codes,
-                        uint32_t max_code, float factor, const CodeOutput& output) {
-  const std::vector<float> factors(output.column_count, factor);
-  const bool is_scaled = factor != 1 || output.row_scales != nullptr;
+void aggregate_to_means(const SlicedEdges::Entries<uint16_t>& entries, const int16_t* codes,
+                        const CodeOutput& output) {
+  select_width<kCodeBlockWidth>(entries, CodeOperands<CodeMode::kMeans>{codes}, output);
+}
+
+void aggregate_to_gradients(const SlicedEdges::Entries<uint16_t>& entries, const int16_t* codes,
+                            uint32_t max_code, const CodeOutput& output) {
   select_width<kCodeBlockWidth>(
-      entries, CodeOperands{codes, factors.data(), is_scaled ? 0 : INT16_MAX / std::max(max_code, 1U)},
+      entries, CodeOperands<CodeMode::kGradients>{codes, nullptr, INT16_MAX / std::max(max_code, 1U)},
       output);
 }
 
@@ -406,11 +456,16 @@ void SlicedEdges::multiply_codes(size_t block_index, const int16_t* codes, const
                                                  output);
 }
 
-void SlicedEdges::multiply_codes(size_t block_index, const int16_t* codes, uint32_t max_code, float factor,
-                                 const CodeOutput& output) const {
+void SlicedEdges::average_codes(size_t block_index, const int16_t* codes, const CodeOutput& output) const {
   check_invariant(accepts_codes(block_index, output.column_count), "the edges accept codes of this width");
-  HALOGRAPH_DISPATCH_STRIPS(aggregate_to_codes)(get_entries(block_index, short_columns_), codes, max_code,
-                                                factor, output);
+  HALOGRAPH_DISPATCH_STRIPS(aggregate_to_means)(get_entries(block_index, short_columns_), codes, output);
+}
+
+void SlicedEdges::sum_gradient_codes(size_t block_index, const int16_t* codes, uint32_t max_code,
+                                     const CodeOutput& output) const {
+  check_invariant(accepts_codes(block_index, output.column_count), "the edges accept codes of this width");
+  HALOGRAPH_DISPATCH_STRIPS(aggregate_to_gradients)(get_entries(block_index, short_columns_), codes, max_code,
+                                                    output);
 }
 
 }  // namespace halograph

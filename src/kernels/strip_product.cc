@@ -14,20 +14,27 @@ HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
 namespace {
 
+// Of a row's words in one line, each of the first half is paired with one of the second half.
+constexpr size_t count_line_pairs(StripFormat format) {
+  return kColumnAlignment / static_cast<size_t>(format) / 2;
+}
+
 // Adds the products of the inputs from `begin` to `end`. `left` is the first line of the block's rows.
 template <typename Products, size_t kPartCount>
 HWY_INLINE void add_inputs(const uint32_t* left, const uint32_t* right, size_t depth, size_t begin,
                            size_t end, WordVector (&sums)[kBlockRowCount][kPartCount]) {
   constexpr auto kTermCount = static_cast<size_t>(Products::kFormat);
+  constexpr size_t kPairCount = count_line_pairs(Products::kFormat);
   const size_t right_line_stride = count_strip_words(Products::kFormat, depth, kColumnAlignment);
   left += count_strip_words(Products::kFormat, kStripRowCount, begin);
   right += count_strip_words(Products::kFormat, begin, kColumnAlignment);
   repeat_body((end - begin) / kColumnAlignment, [&](size_t /*line*/) HALOGRAPH_INLINE {
-    visit_block<kColumnAlignment / kTermCount, 1>([&](size_t word, size_t /*part*/) HALOGRAPH_INLINE {
+    visit_block<kPairCount, 1>([&](size_t word, size_t /*part*/) HALOGRAPH_INLINE {
       const auto get_left = [&](size_t row) HALOGRAPH_INLINE {
         return left + word * kTermCount + row / kTermCount * kLineWordCount + row % kTermCount;
       };
-      add_outer_product<Products>(get_left, right + word * kLineWordCount, right_line_stride, sums);
+      add_outer_products<Products>(get_left, kLineWordCount / 2, right + word * kLineWordCount,
+                                   kPairCount * kLineWordCount, right_line_stride, sums);
     });
     left += count_strip_words(Products::kFormat, kStripRowCount, kColumnAlignment);
     right += count_strip_words(Products::kFormat, kColumnAlignment, kColumnAlignment);
@@ -36,12 +43,20 @@ HWY_INLINE void add_inputs(const uint32_t* left, const uint32_t* right, size_t d
 
 // `weights` begin with the block's columns.
 template <typename Products, size_t kPartCount>
-HWY_INLINE void compute_sums(const uint32_t* left, const StripWeights& weights,
+HWY_INLINE void compute_sums(const uint32_t* left, const uint32_t* left_excess, const StripWeights& weights,
                              WordVector (&sums)[kBlockRowCount][kPartCount]) {
   const auto visit_sums = [](const auto& body)
                               HALOGRAPH_INLINE { visit_block<kBlockRowCount, kPartCount>(body); };
-  visit_sums([&](size_t row, size_t part) HALOGRAPH_INLINE { sums[row][part] = hn::Zero(kWords); });
-  if constexpr (Products::kFormat != StripFormat::kInt8) {
+  constexpr bool kHasInitialSums =
+      Products::kHasPairs || (Products::kLeftOffset != 0 && !Products::kHasHalfSums);
+  WordVector right_sums[2][kPartCount];
+  visit_block<2, kPartCount>([&](size_t line, size_t part) HALOGRAPH_INLINE {
+    right_sums[line][part] =
+        kHasInitialSums ? load_part(weights.initial_sums + line * kLineWordCount, 2 * kLineWordCount, part)
+                        : hn::Zero(kWords);
+  });
+  start_sums<Products>(right_sums, left_excess, sums);
+  if constexpr (!Products::kHasHalfSums) {
     add_inputs<Products>(left, weights.words, weights.depth, 0, weights.depth, sums);
   } else {
     const size_t offset_stride = divide_rounding_up(weights.depth, kSegmentDepth) * kLineWordCount;
@@ -49,20 +64,13 @@ HWY_INLINE void compute_sums(const uint32_t* left, const StripWeights& weights,
       const size_t begin = segment * kSegmentDepth;
       const uint32_t* offsets = weights.offsets + segment * kLineWordCount;
       const size_t end = std::min<size_t>(begin + kSegmentDepth, weights.depth);
-      if constexpr (Products::kHasHalfSums) {
-        WordVector halves[kBlockRowCount][kPartCount];
-        visit_sums([&](size_t row, size_t part)
-                       HALOGRAPH_INLINE { halves[row][part] = load_part(offsets, offset_stride, part); });
-        add_inputs<Products>(left, weights.words, weights.depth, begin, end, halves);
-        visit_sums([&](size_t row, size_t part) HALOGRAPH_INLINE {
-          sums[row][part] = hn::Add(sums[row][part], add_halves(halves[row][part]));
-        });
-      } else {
-        visit_sums([&](size_t row, size_t part) HALOGRAPH_INLINE {
-          sums[row][part] = hn::Add(sums[row][part], add_halves(load_part(offsets, offset_stride, part)));
-        });
-        add_inputs<Products>(left, weights.words, weights.depth, begin, end, sums);
-      }
+      WordVector halves[kBlockRowCount][kPartCount];
+      visit_sums([&](size_t row, size_t part)
+                     HALOGRAPH_INLINE { halves[row][part] = load_part(offsets, offset_stride, part); });
+      add_inputs<Products>(left, weights.words, weights.depth, begin, end, halves);
+      visit_sums([&](size_t row, size_t part) HALOGRAPH_INLINE {
+        sums[row][part] = hn::Add(sums[row][part], add_halves(halves[row][part]));
+      });
     });
   }
 }
@@ -110,16 +118,55 @@ HWY_INLINE void finish_sums(FloatVector (&sums)[kBlockRowCount][2], const float*
   finish_codes(codes, [&](size_t row) HALOGRAPH_INLINE { return first_row + row; }, column, output);
 }
 
+// The left operand of a product.
+struct LeftStrips {
+  const uint32_t* strips;
+  size_t row_count;
+  // Only for PairedProducts: for each strip, that of its paired rows.
+  uint32_t excess[kDitherRowCount / kStripRowCount * kPairedRowCount];
+};
+
+template <typename Products>
+HWY_INLINE void compute_left_excess([[maybe_unused]] size_t depth, [[maybe_unused]] LeftStrips& left) {
+#if HWY_TARGET == HWY_AVX3
+  if constexpr (Products::kHasPairs) {
+    constexpr size_t kLineCount = kPairedRowCount / static_cast<size_t>(Products::kFormat);
+    const uint32_t* words = left.strips;
+    for (size_t strip = 0; strip < left.row_count / kStripRowCount; ++strip) {
+      WordVector sums[2] = {hn::Zero(kWords), hn::Zero(kWords)};
+      repeat_body(depth / kColumnAlignment, [&](size_t /*index*/) HALOGRAPH_INLINE {
+        visit_block<kLineCount, 1>([&](size_t line, size_t /*part*/) HALOGRAPH_INLINE {
+          const WordVector codes = load_words(words + line * kLineWordCount);
+          Products::add_left_excess(codes, hn::ConcatLowerUpper(kWords, codes, codes), sums[line]);
+        });
+        words += count_strip_words(Products::kFormat, kStripRowCount, kColumnAlignment);
+      });
+      // Only the lower halves are valid. Each 16 bytes of `totals` have one part of each row's sum.
+      __m256i totals = hn::LowerHalf(sums[0]).raw;
+      if constexpr (kLineCount == 2) {
+        const __m256i second = hn::LowerHalf(sums[1]).raw;
+        totals =
+            _mm256_add_epi32(_mm256_unpacklo_epi64(totals, second), _mm256_unpackhi_epi64(totals, second));
+      }
+      _mm_storeu_si128(reinterpret_cast<__m128i*>(left.excess + strip * kPairedRowCount),
+                       _mm_add_epi32(_mm256_castsi256_si128(totals), _mm256_extracti128_si256(totals, 1)));
+    }
+  }
+#endif
+}
+
 // `weights` and `bias` begin with the block's columns. Unless they are 0, kDepth and kColumnCount are the
 // depth and the output's width.
 template <typename Products, size_t kLineCount, uint32_t kDepth, uint32_t kColumnCount, typename Output>
-HWY_NOINLINE void multiply_columns(const uint32_t* strips, size_t row_count,
-                                   const StripWeights& given_weights, const float* bias, size_t column,
-                                   const Output& given_output, Prefetcher& given_prefetcher) {
+HWY_NOINLINE void multiply_columns(const LeftStrips& left, const StripWeights& given_weights,
+                                   const float* bias, size_t column, const Output& given_output,
+                                   Prefetcher& given_prefetcher) {
   constexpr size_t kPartCount = kLineCount * kLineVectorCount;
   // Stores cannot change these copies, so they stay in registers.
   StripWeights weights = given_weights;
   Output output = given_output;
+  const uint32_t* strips = left.strips;
+  const size_t row_count = left.row_count;
   Prefetcher prefetcher = given_prefetcher;
   weights.depth = kDepth != 0 ? kDepth : weights.depth;
   output.column_count = kColumnCount != 0 ? kColumnCount : output.column_count;
@@ -130,7 +177,7 @@ HWY_NOINLINE void multiply_columns(const uint32_t* strips, size_t row_count,
     compute_sums<Products>(strips +
                                count_strip_words(Products::kFormat, first_row - strip_row, weights.depth) +
                                count_strip_words(Products::kFormat, strip_row, kColumnAlignment),
-                           weights, sums);
+                           left.excess + first_row / kStripRowCount * kPairedRowCount, weights, sums);
     FloatVector values[kBlockRowCount][kPartCount];
     visit_block<kBlockRowCount, kPartCount>([&](size_t row, size_t part) HALOGRAPH_INLINE {
       values[row][part] = hn::ConvertTo(kFloats, hn::BitCast(kIntegers, sums[row][part]));
@@ -160,16 +207,22 @@ template <typename Output>
 HWY_INLINE void multiply_tile(const uint32_t* strips, size_t row_count, const StripWeights& weights,
                               const float* bias, const Output& output, const PrefetchedRows& prefetched) {
   Prefetcher prefetcher(prefetched, count_blocks(row_count, weights.column_count));
-  visit_products(weights.format, [&]<typename Products>(Products /*products*/) HALOGRAPH_INLINE {
-    visit_block_columns(weights.column_count, [&]<size_t kLineCount>(size_t column) HALOGRAPH_INLINE {
-      // Codes have whole blocks.
-      if constexpr (std::is_same_v<Output, RowOutput> || kLineCount == kMaxBlockLineCount) {
-        select_kernel<Products, kLineCount, Output>(weights)(
-            strips, row_count, weights.select_outputs(column, kLineCount * kColumnAlignment),
-            bias != nullptr ? bias + column : nullptr, column, output, prefetcher);
-      }
-    });
-  });
+  check_invariant(row_count <= kDitherRowCount, "a product has at most kDitherRowCount rows");
+  LeftStrips left;  // NOLINT(*-member-init)
+  left.strips = strips;
+  left.row_count = row_count;
+  visit_products(
+      weights.format, weights.allows_pairs, [&]<typename Products>(Products /*products*/) HALOGRAPH_INLINE {
+        compute_left_excess<Products>(weights.depth, left);
+        visit_block_columns(weights.column_count, [&]<size_t kLineCount>(size_t column) HALOGRAPH_INLINE {
+          // Codes have whole blocks.
+          if constexpr (std::is_same_v<Output, RowOutput> || kLineCount == kMaxBlockLineCount) {
+            select_kernel<Products, kLineCount, Output>(weights)(
+                left, weights.select_outputs(column, kLineCount * kColumnAlignment),
+                bias != nullptr ? bias + column : nullptr, column, output, prefetcher);
+          }
+        });
+      });
 }
 
 // One vector of the outputs of fp32 weights, with scaled inputs.
@@ -261,6 +314,37 @@ HWY_INLINE void pack_int8_columns(const WeightColumns& columns, CodeDither& dith
   hn::StoreU(hn::Mul(hn::Add(hn::Sqrt(squares), max_error), step), kFloats, line.norms + offset);
 }
 
+// Returns whether the codes allow pairs.
+template <typename Products>
+HWY_INLINE bool write_initial_sums(const StripWeights& packed) {
+  constexpr size_t kPairCount = count_line_pairs(Products::kFormat);
+  HalfVector magnitudes = hn::Zero(kHalves);
+  const uint32_t* words = packed.words;
+  for (size_t column = 0; column < packed.column_count; column += kColumnAlignment) {
+    WordVector sums[2] = {hn::Zero(kWords), hn::Zero(kWords)};
+    for (size_t input = 0; input < packed.depth; input += kColumnAlignment) {
+      for (size_t pair = 0; pair < kPairCount; ++pair) {
+        const WordVector codes[2] = {load_words(words + pair * kLineWordCount),
+                                     load_words(words + (pair + kPairCount) * kLineWordCount)};
+        Products::add_right_excess(codes[0], codes[1], sums[1]);
+        for (const WordVector& word : codes) {
+          if constexpr (Products::kFormat == StripFormat::kInt8) {
+            Products::add_products(hn::Set(kWords, Products::kLeftOffset), word, sums[0]);
+          } else {
+            magnitudes = hn::Max(magnitudes, hn::Abs(get_halves(word)));
+          }
+        }
+      }
+      words += 2 * kPairCount * kLineWordCount;
+    }
+    for (size_t line = 0; line < 2; ++line) {
+      hn::StoreU(hn::Sub(hn::Zero(kWords), sums[line]), kWords,
+                 packed.initial_sums + 2 * column + line * kLineWordCount);
+    }
+  }
+  return hn::AllFalse(kHalves, hn::Gt(magnitudes, hn::Set(kHalves, INT16_MAX - kMaxInt16Code)));
+}
+
 }  // namespace
 
 void multiply_to_values(const uint32_t* strips, size_t row_count, const StripWeights& weights,
@@ -273,7 +357,7 @@ void multiply_to_codes(const uint32_t* strips, size_t row_count, const StripWeig
   multiply_tile(strips, row_count, weights, bias, output, prefetched);
 }
 
-void pack_columns(const float* weights, const float* input_scales, uint64_t key, const StripWeights& packed) {
+void pack_columns(const float* weights, const float* input_scales, uint64_t key, StripWeights& packed) {
   CodeDither dither(key);
   for (size_t column = 0; column < packed.column_count; column += kColumnAlignment) {
     const StripWeights line = packed.select_outputs(column, kColumnAlignment);
@@ -288,6 +372,16 @@ void pack_columns(const float* weights, const float* input_scales, uint64_t key,
       }
     }
   }
+  // With fewer inputs or one line of outputs, the excess of the left operand costs as much as the pairs save.
+  constexpr size_t kMinPairedDepth = 64;
+  packed.allows_pairs = false;
+  visit_products(
+      packed.format, /*allows_pairs=*/true, [&]<typename Products>(Products /*products*/) HALOGRAPH_INLINE {
+        if constexpr (Products::kHasPairs) {
+          packed.allows_pairs = write_initial_sums<Products>(packed) && packed.depth >= kMinPairedDepth &&
+                                packed.column_count > kColumnAlignment;
+        }
+      });
 }
 
 }  // namespace halograph::HWY_NAMESPACE
@@ -307,7 +401,7 @@ void multiply_strips(const uint32_t* strips, uint32_t row_count, const StripWeig
   HALOGRAPH_DISPATCH_STRIPS(multiply_to_codes)(strips, row_count, weights, bias, output, prefetched);
 }
 
-void pack_weights(const float* weights, const float* input_scales, uint64_t key, const StripWeights& packed) {
+void pack_weights(const float* weights, const float* input_scales, uint64_t key, StripWeights& packed) {
   check_invariant(packed.depth <= kMaxInt16Depth, "the depth of integer weights is at most kMaxInt16Depth");
   HALOGRAPH_DISPATCH_STRIPS(pack_columns)(weights, input_scales, key, packed);
 }

@@ -42,7 +42,9 @@ struct StripWeights {
             words + count_strip_words(format, depth, first_column),
             advance(scales, first_column),
             advance(offsets, size_t{first_column} * divide_rounding_up(depth, kSegmentDepth)),
-            advance(norms, first_column)};
+            advance(norms, first_column),
+            advance(initial_sums, size_t{2} * first_column),
+            allows_pairs};
   }
 
   StripFormat format = StripFormat::kInt16;
@@ -54,6 +56,9 @@ struct StripWeights {
   uint32_t* offsets = nullptr;
   // [column_count]. The Euclidean norm of each output's codes times its scale, or in kInt8 a bound of it.
   float* norms = nullptr;
+  // [2 * column_count]; only with VNNI. For each 16 outputs, the two lines that start_sums takes.
+  uint32_t* initial_sums = nullptr;
+  bool allows_pairs = false;  // see visit_products
 };
 
 // fp32 weights have the layout of StripWeights with T = 1.
@@ -64,7 +69,7 @@ constexpr size_t get_weight_index(size_t input, size_t output, size_t depth) {
 // Fills `packed` with the fp32 `weights`, each multiplied by input_scales[input]. kInt16 rounds
 // to nearest, and kInt8 without bias, as convert_strips. An output with a non-finite weight gets such a
 // scale.
-void pack_weights(const float* weights, const float* input_scales, uint64_t key, const StripWeights& packed);
+void pack_weights(const float* weights, const float* input_scales, uint64_t key, StripWeights& packed);
 
 // Rows that a product prefetches at an even rate: those of one or two matrices of the same shape.
 struct PrefetchedRows {
@@ -74,8 +79,8 @@ struct PrefetchedRows {
   const uint32_t* rows = nullptr;  // null for consecutive ones
 };
 
-// Passes strips * weights + bias to `output`. `strips` are in row order. `bias` may be null, and
-// weights.depth is positive.
+// Passes strips * weights + bias to `output`. `strips` are in row order. `bias` may be null,
+// weights.depth is positive, and row_count is at most kDitherRowCount.
 void multiply_strips(const uint32_t* strips, uint32_t row_count, const StripWeights& weights,
                      const float* bias, const RowOutput& output, const PrefetchedRows& prefetched = {});
 

@@ -74,6 +74,18 @@ void StripMultiplier::start_codes(Arena& scratch) {
   code_output_ = start_code_output(output_);
 }
 
+StripMultiplier StripMultiplier::replace_weights(const StripWeights& weights, Arena& scratch) const {
+  StripMultiplier other = *this;
+  other.weights_ = weights;
+  if (code_output_) {
+    other.code_scales_ = scratch.allocate_values<float>(weights.column_count);
+    for (size_t column = 0; column < weights.column_count; ++column) {
+      other.code_scales_[column] = code_scales_[column] * (weights.scales[column] / weights_.scales[column]);
+    }
+  }
+  return other;
+}
+
 void StripMultiplier::multiply_tile(const uint32_t* strips, RowRange rows,
                                     const PrefetchedRows& prefetched) const {
   if (!code_output_) {

@@ -21,6 +21,9 @@ class StripMultiplier {
   // Any row scales are at most 1.
   StripMultiplier(const Visit& visit, const StripWeights& weights, const RowOutput& output, uint64_t key);
 
+  // One for other rows of the same output, whose `weights` have no larger norms. It needs no finish_rows.
+  StripMultiplier replace_weights(const StripWeights& weights, Arena& scratch) const;
+
   // `strips` have the visit's `rows`, which are at most kDitherRowCount.
   void multiply_tile(const uint32_t* strips, RowRange rows, const PrefetchedRows& prefetched) const;
 

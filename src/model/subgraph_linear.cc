@@ -5,8 +5,10 @@
 #include <numeric>
 
 #include "common/random.h"
+#include "kernels/prefetch.h"
 #include "kernels/rows.h"
 #include "kernels/sparse_features.h"
+#include "model/outlier_strips.h"
 #include "model/strip_multiplier.h"
 
 namespace halograph {
@@ -20,7 +22,7 @@ constexpr float kInt8Step = 1 << kInt8Shift;
 constexpr double kMaxInt16Error = 0.0008;
 constexpr float kMaxRangeRatio = 64;
 
-enum RoundedOperand : uint8_t { kInput, kGradient, kWeights, kOutput };
+enum RoundedOperand : uint8_t { kInput, kGradient, kWeights, kOutput, kRegularWeights };
 
 // From the steps of kInt16 codes, those of their conversion to `format`.
 const float* convert_steps(const float* steps, size_t column_count, StripFormat format, Arena& scratch) {
@@ -42,6 +44,7 @@ StripWeights prepare_weights(const LargeVector<float>& values, StripWeights weig
   weights.norms = scratch.allocate_values<float>(column_count);
   weights.offsets =
       scratch.allocate_values<uint32_t>(column_count * divide_rounding_up(weights.depth, kSegmentDepth));
+  weights.initial_sums = scratch.allocate_values<uint32_t>(2 * column_count);
   pack_weights(values.data(), input_steps, key, weights);
   return weights;
 }
@@ -82,6 +85,12 @@ double sum_weighted_squares(const float* values, const float* gains, size_t coun
 
 PrefetchedRows select_float_rows(const FloatRows& matrix, RowRange rows) {
   const FloatRows rest = matrix.skip_rows(rows.begin);
+  if (rest.rows != nullptr) {
+    // The indices of the tile after these rows.
+    for (size_t index = 0; index < kFloatTileRowCount; index += kCacheLineBytes / sizeof(uint32_t)) {
+      prefetch_line(rest.rows + rows.get_row_count() + index);
+    }
+  }
   return {{rest.parts[0], rest.part_count > 1 ? rest.parts[1] : nullptr},
           rest.part_column_count * sizeof(float),
           rows.get_row_count(),
@@ -449,11 +458,10 @@ void SubgraphLinear::propagate_floats(const Visit& visit, const FloatRows& input
   visit_tiles(visit.row_count, kFloatTileRowCount, [&](RowRange rows, RowRange next_rows) {
     const uint32_t row_count = rows.get_row_count();
     const FloatRows tile = {{gradient + size_t{rows.begin} * column_count_}, 1, column_count_};
-    add_column_sums(view_matrix(tile.parts[0], row_count, column_count_),
-                    sums + size_t{depth_} * column_count_);
     const PrefetchedRows next_inputs =
         part_count_ > 0 ? select_float_rows(inputs, next_rows) : PrefetchedRows();
-    add_float_gradient(tile, inputs.skip_rows(rows.begin), row_count, {transposed_sums, sums}, next_inputs);
+    add_float_gradient(tile, inputs.skip_rows(rows.begin), row_count,
+                       {transposed_sums, sums, sums + size_t{depth_} * column_count_}, next_inputs);
     for (size_t part = outputs.size(); part-- > 0;) {
       multiply_float_rows(tile, row_count, &transposed_weights_[part * part_column_count_ * column_count_],
                           nullptr, outputs[part].skip_rows(rows.begin),
@@ -463,40 +471,87 @@ void SubgraphLinear::propagate_floats(const Visit& visit, const FloatRows& input
   add_transposed_values(transposed_sums, column_count_, depth_, sums);
 }
 
+// The rows of a gradient that share their scales.
+struct SubgraphLinear::GradientGroup {
+  StripSource source;
+  TransposedScales scales;
+  StripWeights weights;  // only with an input gradient
+  uint32_t* sums = nullptr;
+  std::array<std::optional<StripMultiplier>, 2> multipliers;  // by part
+};
+
+// It lacks its sums and multipliers.
+SubgraphLinear::GradientGroup SubgraphLinear::make_gradient_group(const Visit& visit, const SavedInput& saved,
+                                                                  const MeasuredRows& gradient,
+                                                                  bool has_outputs, uint64_t key) const {
+  Arena& scratch = visit.scratch;
+  const StripFormat format = saved.format.value_or(StripFormat::kInt16);
+  auto* steps = scratch.allocate_values<float>(column_count_);
+  GradientGroup group = {make_strip_source(gradient, column_count_, steps, scratch)};
+  group.scales = {.left_scales = convert_steps(saved.steps, depth_, format, scratch),
+                  .right_scales = convert_steps(steps, column_count_, format, scratch)};
+  if (has_outputs) {
+    group.weights = prepare_weights(transposed_weights_, {format, column_count_, depth_},
+                                    group.scales.right_scales, key, scratch);
+  }
+  return group;
+}
+
+// The first group has the scales of all rows. With outliers, it keeps only those.
+std::vector<SubgraphLinear::GradientGroup> SubgraphLinear::make_gradient_groups(
+    const Visit& visit, const SavedInput& saved, std::span<const MeasuredRows> gradients,
+    std::span<const RowOutput> outputs) const {
+  std::vector<GradientGroup> groups;
+  for (const MeasuredRows& gradient : gradients) {
+    const bool is_first = groups.empty();
+    const uint64_t key = hash_keys(visit.key, first_sum_, is_first ? kWeights : kRegularWeights);
+    GradientGroup group = make_gradient_group(visit, saved, gradient, !outputs.empty(), key);
+    for (size_t part = outputs.size(); part-- > 0;) {
+      const StripWeights weights =
+          group.weights.select_outputs(part * part_column_count_, part_column_count_);
+      group.multipliers[part] = is_first
+                                    ? StripMultiplier(visit, weights, outputs[part],
+                                                      hash_keys(visit.key, first_sum_, kOutput, part))
+                                    : groups[0].multipliers[part]->replace_weights(weights, visit.scratch);
+    }
+    groups.push_back(group);
+  }
+  return groups;
+}
+
 void SubgraphLinear::propagate_codes(const Visit& visit, const FeatureCodes& features,
                                      const SavedInput& saved, const MeasuredRows& gradient, float* sums,
                                      std::span<const RowOutput> outputs) const {
   constexpr StripFormat kInt16 = StripFormat::kInt16;
   Arena& scratch = visit.scratch;
   const StripFormat format = saved.format.value_or(kInt16);
-  auto* steps = scratch.allocate_values<float>(column_count_);
-  const StripSource source = make_strip_source(gradient, column_count_, steps, scratch);
-  const TransposedScales scales = {convert_steps(saved.steps, depth_, format, scratch), features.centers,
-                                   convert_steps(steps, column_count_, format, scratch)};
-  const StripWeights weights =
-      outputs.empty()
-          ? StripWeights()
-          : prepare_weights(transposed_weights_, {format, column_count_, depth_}, scales.right_scales,
-                            hash_keys(visit.key, first_sum_, kWeights), scratch);
+  const std::optional<OutlierStrips> outliers =
+      format == kInt16 ? std::nullopt : find_outlier_strips(visit, gradient, column_count_);
+  const std::array gradients = {gradient, outliers ? outliers->regular_rows : gradient};
+  std::vector groups =
+      make_gradient_groups(visit, saved, std::span(gradients).first(outliers ? 2 : 1), outputs);
+  const uint32_t sum_count = (depth_ + 1) * column_count_;
+  for (GradientGroup& group : groups) {
+    group.scales.left_centers = features.centers;
+    group.sums =
+        reinterpret_cast<uint32_t*>(&group == groups.data() ? sums : scratch.allocate_zeros(sum_count));
+  }
   const uint32_t tile_row_count = get_max_transposed_row_count(format);
   const auto allocate_tile = [&](size_t column_count) {
     return scratch.allocate_values<uint32_t>(count_strip_words(format, tile_row_count, column_count));
   };
-  std::array<std::optional<StripMultiplier>, 2> multipliers;
-  for (size_t part = outputs.size(); part-- > 0;) {
-    multipliers[part].emplace(visit, weights.select_outputs(part * part_column_count_, part_column_count_),
-                              outputs[part], hash_keys(visit.key, first_sum_, kOutput, part));
-  }
   StripOutputs tiles = {.format = format, .right_columns = allocate_tile(column_count_)};
   uint32_t* gradient_rows = outputs.empty() ? nullptr : allocate_tile(column_count_);
   (format == kInt16 ? tiles.int16_rows : tiles.int8_rows) = gradient_rows;
   uint32_t* feature_tile = features.strips != nullptr ? allocate_tile(depth_) : nullptr;
   TransposedProduct product{format, 0, feature_tile, depth_, tiles.right_columns, column_count_};
   const uint64_t key = hash_keys(visit.key, first_sum_, kGradient);
-  visit_tiles(visit.row_count, tile_row_count, [&](RowRange rows, RowRange next_rows) {
+  const auto propagate_rows = [&](const GradientGroup& group, RowRange rows) {
     const uint32_t row_count = product.row_count = rows.get_row_count();
+    const RowRange next_rows = {std::min(rows.begin + tile_row_count, visit.row_count),
+                                std::min(rows.end + tile_row_count, visit.row_count)};
     tiles.key = mix_bits(key + rows.begin);
-    encode_strips(source.skip_rows(rows.begin), row_count, column_count_, tiles);
+    encode_strips(group.source.skip_rows(rows.begin), row_count, column_count_, tiles);
     if (feature_tile != nullptr) {
       convert_strips(features.strips + count_strip_words(kInt16, rows.begin, depth_),
                      count_strip_words(kInt16, row_count, depth_),
@@ -504,19 +559,30 @@ void SubgraphLinear::propagate_codes(const Visit& visit, const FeatureCodes& fea
     } else {
       product.left = saved.strips + count_strip_words(format, rows.begin, depth_);
     }
-    add_transposed_strips(product, reinterpret_cast<uint32_t*>(sums),
+    add_transposed_strips(product, group.sums,
                           feature_tile != nullptr
                               ? select_feature_share(visit, features, depth_, rows, next_rows)
                               : select_strips(saved.strips, format, depth_, next_rows));
     for (size_t part = outputs.size(); part-- > 0;) {
-      multipliers[part]->multiply_tile(gradient_rows, rows,
-                                       select_upcoming_rows(visit, rows, part, outputs.size()));
+      group.multipliers[part]->multiply_tile(gradient_rows, rows,
+                                             select_upcoming_rows(visit, rows, part, outputs.size()));
     }
-  });
-  for (std::optional<StripMultiplier>& multiplier : multipliers) {
+  };
+  for (RowRange rows; rows.end < visit.row_count;) {
+    rows = {rows.end, std::min(rows.end + tile_row_count, visit.row_count)};
+    rows = outliers ? outliers->find_run(rows) : rows;
+    propagate_rows(groups[outliers && !outliers->has_row(rows.begin) ? 1 : 0], rows);
+  }
+  for (std::optional<StripMultiplier>& multiplier : groups[0].multipliers) {
     check_invariant(!multiplier || multiplier->finish_rows(), "no code of a gradient saturates");
   }
-  decode_transposed_sums(product, reinterpret_cast<uint32_t*>(sums), scales, sums);
+  for (const GradientGroup& group : groups) {
+    auto* values = reinterpret_cast<float*>(group.sums);
+    decode_transposed_sums(product, group.sums, group.scales, values);
+    if (values != sums) {
+      copy_rows(view_matrix(values, 1, sum_count), view_matrix(sums, 1, sum_count), {.accumulate = true});
+    }
+  }
 }
 
 void SubgraphLinear::add_tensor_gradients(std::span<const float> sums, std::span<float> gradient,
@@ -548,15 +614,26 @@ FeatureCodes encode_features(const LinearInput& features, uint32_t part_count, u
   const MatrixView rows = view_matrix(scratch.allocate_values<float>(size_t{row_count} * part_column_count),
                                       row_count, part_column_count);
   for (uint32_t part = 0, first = 0; part < part_count && row_count > 0; ++part, first += part_column_count) {
-    copy_rows(view_matrix(features.parts[part].values, UINT32_MAX, part_column_count), rows,
-              {.source_rows = features.feature_rows});
+    const MatrixView source_rows = view_matrix(features.parts[part].values, UINT32_MAX, part_column_count);
+    visit_tiles(row_count, kStripRowCount, [&](RowRange strip, RowRange /*next_rows*/) {
+      constexpr uint32_t kPrefetchDistance = 4 * kStripRowCount;
+      for (uint32_t row = strip.begin + kPrefetchDistance;
+           row < std::min(strip.end + kPrefetchDistance, row_count); ++row) {
+        prefetch_values(std::span(source_rows.get_row(features.feature_rows[row]), part_column_count), 0,
+                        part_column_count);
+      }
+      copy_rows(source_rows, rows.get_rows(strip), {.source_rows = features.feature_rows + strip.begin});
+    });
     add_column_sums(rows, centers + first);
     for (float& center : std::span(centers + first, part_column_count)) {
       center /= static_cast<float>(row_count);
     }
     for (uint32_t row = 0; row < row_count; ++row) {
-      std::transform(rows.get_row(row), rows.get_row(row + 1), centers + first, rows.get_row(row),
-                     std::minus());
+      float* values = rows.get_row(row);
+#pragma omp simd
+      for (size_t column = 0; column < part_column_count; ++column) {
+        values[column] -= centers[first + column];
+      }
     }
     raise_column_maxima(rows.get_row(0), row_count, part_column_count, maxima + first);
     StripSource source =

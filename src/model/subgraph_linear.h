@@ -93,6 +93,8 @@ class SubgraphLinear {
   void add_tensor_gradients(std::span<const float> sums, std::span<float> gradient, ThreadPool& pool) const;
 
  private:
+  struct GradientGroup;
+
   FloatRows get_float_rows(const LinearInput& input) const;
   bool allows_integers(const Visit& visit) const;
   bool has_balanced_columns(std::span<const float> steps) const;
@@ -105,6 +107,11 @@ class SubgraphLinear {
                                  std::span<const StripSource> sources, const RowOutput& output) const;
   void propagate_floats(const Visit& visit, const FloatRows& inputs, const float* gradient, float* sums,
                         std::span<const RowOutput> outputs) const;
+  GradientGroup make_gradient_group(const Visit& visit, const SavedInput& saved, const MeasuredRows& gradient,
+                                    bool has_outputs, uint64_t key) const;
+  std::vector<GradientGroup> make_gradient_groups(const Visit& visit, const SavedInput& saved,
+                                                  std::span<const MeasuredRows> gradients,
+                                                  std::span<const RowOutput> outputs) const;
   void propagate_codes(const Visit& visit, const FeatureCodes& features, const SavedInput& saved,
                        const MeasuredRows& gradient, float* sums, std::span<const RowOutput> outputs) const;
 

@@ -40,12 +40,11 @@ bool round_sources(const Visit& visit, const CachedAggregation& aggregation) {
 
 // Returns false if a code may have saturated.
 bool aggregate_to_codes(const Visit& visit, const CachedAggregation& aggregation, const RowOutput& output) {
-  // A mean is at most its largest source, so it has room for finer steps.
-  constexpr float kMeanFactor = INT16_MAX / kMaxInt16Code;
+  const bool is_forward = static_cast<bool>(aggregation.accepts_steps);
   const CodeRows& sources = *aggregation.sources.code_rows;
   const CodeRows* addend = aggregation.addend.code_rows;
   CodeRows& rows = *output.code_rows;
-  const float factor = output.row_scales != nullptr ? kMeanFactor : 1;
+  const float factor = is_forward ? SlicedEdges::kMeanFactor : 1;
   auto* addend_factors = visit.scratch.allocate_values<int16_t>(rows.column_count);
   for (size_t column = 0; column < rows.column_count; ++column) {
     const float step = rows.steps[column] = sources.steps[column] / factor;
@@ -57,15 +56,20 @@ bool aggregate_to_codes(const Visit& visit, const CachedAggregation& aggregation
         step > 0 ? std::min<float>(std::rint(addend_step / step * 0x1p15F), INT16_MAX) : 0);
   }
   CodeOutput codes = start_code_output(output);
-  if (addend != nullptr) {
-    write_zero_row(*addend, output.addend_row_count);
-    codes.addend = addend->codes;
+  if (is_forward) {
+    aggregation.edges.average_codes(aggregation.block_index, sources.codes, codes);
+  } else {
+    // Without an addend, the factors are 0, and any row serves.
+    codes.addend = addend != nullptr ? addend->codes : sources.codes;
     codes.addend_factors = addend_factors;
-    codes.addend_row_count = output.addend_row_count;
+    codes.addend_row_count = addend != nullptr ? output.addend_row_count : 0;
+    if (addend != nullptr) {
+      write_zero_row(*addend, output.addend_row_count);
+    }
+    aggregation.edges.sum_gradient_codes(aggregation.block_index, sources.codes,
+                                         std::ranges::max(std::span(sources.maxima, rows.column_count)),
+                                         codes);
   }
-  aggregation.edges.multiply_codes(aggregation.block_index, sources.codes,
-                                   std::ranges::max(std::span(sources.maxima, rows.column_count)), factor,
-                                   codes);
   rows.is_valid = true;
   for (size_t column = 0; column < rows.column_count; ++column) {
     rows.is_valid &= rows.maxima[column] + (addend != nullptr ? addend->maxima[column] : 0) < INT16_MAX;
@@ -169,8 +173,8 @@ void aggregate_cached_rows(const Visit& visit, const CachedAggregation& aggregat
   const auto& [edges, block_index, sources, accepts_steps, addend] = aggregation;
   const bool has_codes = round_sources(visit, aggregation);
   // Sums of the forward pass would often saturate. Only kInt8 gradients tolerate the noise of the dither.
-  const bool writes_codes =
-      accepts_steps ? output.row_scales != nullptr : visit.precision == Precision::kMixed;
+  const bool writes_codes = accepts_steps ? output.row_scales != nullptr
+                                          : visit.precision == Precision::kMixed && output.masks != nullptr;
   if (has_codes && writes_codes && output.code_rows != nullptr &&
       (addend.values == nullptr || addend.has_codes()) && aggregate_to_codes(visit, aggregation, output)) {
     return;

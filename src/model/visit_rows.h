@@ -87,7 +87,8 @@ struct CachedAggregation {
   const SlicedEdges& edges;
   size_t block_index;
   MeasuredRows sources;  // from allocate_output, and from allow_codes if they may be rounded
-  // In a forward pass, whether codes with these steps are accurate enough. It is empty for gradients.
+  // In a forward pass, whether codes with these steps are accurate enough. Its sources follow a ReLU, and it
+  // has no addend and no masks. It is empty for gradients, which have no row scales.
   std::function<bool(const float* steps)> accepts_steps;
   MeasuredRows addend;  // of the output's first addend_row_count rows, if it has values
 };

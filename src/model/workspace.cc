@@ -7,7 +7,7 @@ namespace halograph {
 
 std::span<std::byte> Arena::allocate_bytes(size_t byte_count) {
   byte_count = divide_rounding_up(byte_count, kCacheLineBytes) * kCacheLineBytes;
-  const std::lock_guard lock(mutex_);
+  const auto lock = sharing_ == Sharing::kShared ? std::unique_lock(mutex_) : std::unique_lock<std::mutex>();
   auto& [chunk_index, offset] = position_;
   for (; chunk_index < chunks_.size() && offset + byte_count > chunks_[chunk_index].size(); ++chunk_index) {
     offset = 0;

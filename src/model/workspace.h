@@ -21,7 +21,13 @@ class Arena {
     size_t offset = 0;
   };
 
-  // Thread-safe. The values are uninitialized and aligned to a cache line.
+  // Only a shared arena is thread-safe.
+  enum class Sharing : uint8_t { kOneThread, kShared };
+
+  Arena() = default;
+  explicit Arena(Sharing sharing) : sharing_(sharing) {}
+
+  // The values are uninitialized and aligned to a cache line.
   template <typename Value>
   Value* allocate_values(size_t count) {
     return reinterpret_cast<Value*>(allocate_bytes(count * sizeof(Value)).data());
@@ -44,6 +50,7 @@ class Arena {
   void clear();
 
  private:
+  Sharing sharing_ = Sharing::kShared;
   std::mutex mutex_;
   std::vector<LargeVector<std::byte>> chunks_;
   Position position_;
@@ -63,8 +70,8 @@ class ArenaScope {
 };
 
 struct ThreadMemory {
-  Arena scratch;
-  Arena saved;  // for a backward pass that directly follows its forward pass
+  Arena scratch{Arena::Sharing::kOneThread};
+  Arena saved{Arena::Sharing::kOneThread};  // for a backward pass that directly follows its forward pass
 };
 
 // All models of a process share one pool, so that a worker that runs several in turn keeps one workspace in

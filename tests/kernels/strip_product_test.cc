@@ -76,8 +76,9 @@ std::vector<float> multiply_operand(const Operand& left, const GetValue& get_wei
   std::vector<uint32_t> offsets(weights.size());
   std::vector<float> scales(column_count);
   std::vector<float> norms(column_count);
-  const StripWeights packed = {format,        depth,          column_count, words.data(),
-                               scales.data(), offsets.data(), norms.data()};
+  std::vector<uint32_t> initial_sums(size_t{2} * column_count);
+  StripWeights packed = {format,        depth,          column_count, words.data(),
+                         scales.data(), offsets.data(), norms.data(), initial_sums.data()};
   pack_weights(weights.data(), std::vector(depth, 1.0F).data(), key, packed);
   std::vector<float> output(size_t{left.row_count} * column_count);
   multiply_strips(left.rows_in_order.data(), left.row_count, packed, nullptr,
@@ -156,11 +157,17 @@ TEST_F(StripProductTest, NoSumOfAPlainProductOverflowsAtTheExtremes) {
 
 TEST_F(StripProductTest, ATransposedProductIsExactAtTheExtremes) {
   for (const StripFormat format : {kInt16, kInt8}) {
-    for (const uint32_t row_count : {kStripRowCount, get_max_transposed_row_count(format)}) {
+    // Wide operands are copied first.
+    const uint32_t max_count = get_max_transposed_row_count(format);
+    for (const auto& [row_count, left_count, right_count] : {std::tuple{kStripRowCount, 32U, 48U},
+                                                             {max_count, 32, 48},
+                                                             {max_count, 144, 16},
+                                                             {max_count, 16, 176}}) {
       for (const GetValue& get_left : list_extreme_values(3)) {
         for (const GetValue& get_right : list_extreme_values(4)) {
-          const Operand left(get_left, row_count, 32, format, format == kInt8 ? kMaxInt8Code : kMaxInt16Code);
-          const Operand right(get_right, row_count, 48, format,
+          const Operand left(get_left, row_count, left_count, format,
+                             format == kInt8 ? kMaxInt8Code : kMaxInt16Code);
+          const Operand right(get_right, row_count, right_count, format,
                               format == kInt8 ? kMaxInt8Code : kMaxInt16Code);
           std::vector<float> expected;
           for (size_t input = 0; input <= left.column_count; ++input) {

@@ -46,6 +46,9 @@ struct DataKind {
   float log_weight_deviation = 0;   // of the edges; 0 for no weights
   float log_target_deviation = 0;   // 0 for classification
   double max_tf32_error_ratio = 1;  // for the median element of an int16 gradient
+  // Above 1, four edges in five have a source whose rank is the node count times a uniform number to this
+  // power, and a reverse edge.
+  float hub_exponent = 1;
 };
 
 // Labels depend on the features of a node and its in-neighbors.
@@ -55,6 +58,14 @@ TestGraph make_graph(const DataKind& kind) {
                                      .class_count = kClassCount,
                                      .mean_degree = 12,
                                      .has_edge_weights = kind.log_weight_deviation > 0});
+  for (size_t index = 0, count = graph.edges.size(); kind.hub_exponent > 1 && index < count; ++index) {
+    if (TestEdge& edge = graph.edges[index]; index % 5 > 0) {
+      const float rank =
+          kDataNodeCount * std::pow(convert_to_unit_interval(hash_keys(6, index)), kind.hub_exponent);
+      edge.source = convert_to_index(hash_keys(7, static_cast<uint32_t>(rank)), kDataNodeCount);
+      graph.edges.push_back({edge.destination, edge.source});
+    }
+  }
   std::vector<float> signals(graph.features.size());
   for (size_t index = 0; index < signals.size(); ++index) {
     signals[index] = graph.features[index] = draw_normal(1, index);
@@ -203,6 +214,8 @@ const DataKind kDataKinds[] = {
     {"SaturatedProbability",
      [](Feature x) { return x.column == 20 ? 1 / (1 + std::exp(20 - 12 * x.value)) : x.value; }},
     {"ConstantColumns", [](Feature x) { return x.column >= 8 ? 0.3F : x.value; }},
+    {.name = "Hubs", .hub_exponent = 5},
+    {.name = "DominantHub", .hub_exponent = 20},
     {.name = "HeavyTailedTargets", .log_target_deviation = 2.5F}};
 
 INSTANTIATE_TEST_SUITE_P(Data, IntegerAccuracyTest, testing::ValuesIn(kDataKinds),

@@ -84,13 +84,14 @@ class VisitRowsTest : public testing::Test {
       weights[get_weight_index(index % depth, index / depth, depth)] =
           get_weight(index % depth, index / depth);
     }
-    const StripWeights packed = {format,
-                                 depth,
-                                 kColumnCount,
-                                 scratch_.allocate_values<uint32_t>(weights.size()),
-                                 scratch_.allocate_zeros(kColumnCount),
-                                 scratch_.allocate_values<uint32_t>(weights.size()),
-                                 scratch_.allocate_zeros(kColumnCount)};
+    StripWeights packed = {format,
+                           depth,
+                           kColumnCount,
+                           scratch_.allocate_values<uint32_t>(weights.size()),
+                           scratch_.allocate_zeros(kColumnCount),
+                           scratch_.allocate_values<uint32_t>(weights.size()),
+                           scratch_.allocate_zeros(kColumnCount),
+                           scratch_.allocate_values<uint32_t>(size_t{2} * kColumnCount)};
     pack_weights(weights.data(), std::vector(depth, 1.0F).data(), 0, packed);
     auto* strips = scratch_.allocate_values<uint32_t>(size_t{kRowCount} * depth);
     StripOutputs tile = {.format = format};
@@ -232,6 +233,44 @@ TEST_F(VisitRowsTest, SumsOfGradientsAreExactWhetherOrNotTheyFitCodes) {
       });
     }
   }
+}
+
+TEST_F(VisitRowsTest, MeansOfTheLargestCodesAreWithinOneCode) {
+  constexpr uint32_t kOutputCount = 200;
+  constexpr uint32_t kColumnCount = 64;
+  const CsrMatrix matrix = make_random_edges(7, kOutputCount, kRowCount, 40, 600);
+  const std::array blocks = {EdgeBlock{{0, kOutputCount}, {0, kRowCount}}};
+  const SlicedEdges edges(matrix, blocks, /*has_cached_sources=*/true, pool_);
+  const GetValue get_source = [](size_t row, size_t column) {
+    return column % 3 == 0 ? 1 : std::abs(make_random_values(4)(row, column));
+  };
+  std::vector<float> scales;
+  for (uint32_t row = 0; row < kOutputCount; ++row) {
+    scales.push_back(1 / static_cast<float>(std::max<EdgeIndex>(matrix.get_degree(row), 1)));
+  }
+  run_on_each_instruction_set([&] {
+    if (!has_integer_strips()) {
+      return;
+    }
+    Visit output_visit = visit_;
+    output_visit.row_count = kOutputCount;
+    RowOutput output = allow_codes(output_visit, allocate_output(output_visit, kColumnCount));
+    output.row_scales = scales.data();
+    aggregate_cached_rows(visit_,
+                          {edges, 0, make_codes(get_source, kRowCount, kColumnCount, kMaxInt16Code),
+                           [](const float* /*steps*/) { return true; }},
+                          output);
+    ASSERT_TRUE(get_rows(output).has_codes());
+    const float* means = decode_values(get_rows(output));
+    for (size_t index = 0; index < size_t{kOutputCount} * kColumnCount; ++index) {
+      const size_t row = index / kColumnCount;
+      double sum = 0;
+      for (EdgeIndex entry = matrix.offsets[row]; entry < matrix.offsets[row + 1]; ++entry) {
+        sum += std::rint(get_source(matrix.columns[entry], index % kColumnCount) * kMaxInt16Code);
+      }
+      ASSERT_NEAR(means[index], sum * scales[row], 1 / SlicedEdges::kMeanFactor) << "index=" << index;
+    }
+  });
 }
 
 // Up to 8,191 sources, the indices are stored with a factor.
