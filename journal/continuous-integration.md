@@ -30,12 +30,30 @@ Groups are formed by a hash of the file name, and include relative paths, becaus
 
 clang-tidy now skips a file whose inputs have passed before. The process-level tests run six at a time instead of three. Beside them, the C++ tests took 993 s. On a host that also did other work, the tests took 2,036 s, and the linters 790 s without a cache.
 
+## Groups of tests and of linted files
+
+CI had grown to 40 minutes on eight cores. These are CPU seconds of single runs, on a host whose cores were oversubscribed eightfold.
+
+| Option | Before | After | Kept |
+|---|---|---|---|
+| `-O0` or `-Og` for `crash_backoff_test.cc` | 11.7 | 10.5, 10.9 | No: parsing and templates take the time |
+| A precompiled header for clang-tidy: that test, `rebalancer.cc` | 6.3, 4.8 | 4.3, 4.2 | No |
+| clang-tidy on a group of 13 files of the leader | About 5 for each | 8.5 for all | Yes |
+| oneTBB's allocator for three seeds of the simulation, which spends a quarter of its time in `malloc` and `free` | 7.1 | 8.3 | No |
+
+The tests are therefore compiled in groups too, for which about 20 private names changed. clang-tidy reads a group's concatenated text, because some checks skip included files. Its one loss is an unused `using` declaration whose name a later file of the group uses. A group with findings is checked file by file, which gives their locations.
+
+The simulation is now the largest cost: its 300 main seeds take 534, and all its tests have about 1,700 seeds. Its profile is flat. The leader takes 28%, the polling client with its checkers 26%, and training under 3%, so only fewer seeds would shorten it much, and they are its coverage. The two sanitized builds stay too, since the address and thread sanitizers exclude each other.
+
+The stages no longer wait for each other. The sanitized builds start with the release build, and clang-tidy with the tests, both at idle priority. The simulation has its own queue at a low priority, so that the tests of etcd, which mostly wait, run beside it. The whole has not been timed on an idle host.
+
 ## Intermittent failures
 
 | Test | Cause | Repair |
 |---|---|---|
 | `test_shards_leave_a_straggler_and_return_when_it_recovers` | [The worker left the job](stragglers.md#a-worker-that-is-ten-times-slower-left-the-job), only on idle cores | It keeps a minimum share |
 | `test_straggler_is_named_but_not_moved_with_rebalance_off`, on two loaded cores | [A stop exceeded the failure timeout](stragglers.md#stops-that-were-too-long) | Stops are limited |
+| `DatasetFaultTest.AbortedLoadAndPrefetchOfABlockedDatasetDelayNoOtherDataset`, under load | The test released the blocked read before the loader's destructor cancelled it | The read waits for its cancellation |
 | A dashboard test's check of the console | The browser logs a message if a script moves the focus before the first paint and the page has an `autofocus` | The attribute was redundant |
 | `SystemArchiveTest` | Another partition published the directory between the last piece's rename and its sync | That counts as success |
 | `test_a_failed_archive_is_reported_and_retried` | It deleted the archive while a worker was deleting a replaced entry | It renames the directory |

@@ -58,6 +58,18 @@ A speculative job has up to 256 stale steps that no check has confirmed, and its
 
 The last job's test had required a mean of four seeds within a point, which its controls fail too, with -1.3. The same model on the tree of 20,000 nodes replaces it: eight seeds ended between -0.2 and +0.5, so that test needs no mean. With `--exchange background --wire-bits 4`, which has no promise, the small tree ends 15 points behind.
 
+## Bugs of the guard
+
+The reproductions of these fixed bugs use small jobs, which are now exact, so they pass without reaching their fault.
+
+| Bug | The test that covers its promise now |
+|---|---|
+| A small or negative captured loss disabled the guard, or made a job export an earlier model | `AutomaticModesTest`: the mode depends on counts alone. `TheResultIsTheAverageUnlessTheLastWeightsValidateBetter`: the result is one of two models of the last step |
+| Damping lost 3 points with layer normalization and weight decay, or sustained an oscillation | `test_a_small_job_has_the_bits_of_its_reference`, and that job on `keyword-links` in `test_approximate_job_is_within_the_limit_on_a_hard_graph` |
+| A resumption or a resize skipped the limit on dropout noise | `JobsWithTheDefaultSettingsSurviveFaults`: a mode outlasts every change of workers. The gate's cell with dropout 0.5 judges that noise |
+| `int8` failed on edge weights, uneven or correlated columns, and evaluated too low | `integer_accuracy_test.cc`, `test_reduced_precision_on_heavy_tailed_counts_has_the_losses_of_fp32` and `EvaluationsDuringTrainingAreCloseToExactOnes` |
+| The quorum lagged behind synchronous training | `StaleJobsWithASlowWorkerSurviveFaults`: every block's pass joins every update |
+
 ## The warning
 
 The score of a stable job on 500 validation nodes often falls by a point between evaluations, which is five nodes. So a fall counts only above the score's standard error. The first half of a job is left out, because an early fall does not make the result depend on the last step.
