@@ -2,10 +2,12 @@
 
 Usage: PYTHONPATH=python/src python -m bench.models.operator_speed [--cases lookup sgformer] [--rounds N]
 
-Times are CPU times of a step with one thread, as the median and range of alternating runs.
+Times are of a step with one thread, as the median and range of alternating runs. The peer needs libjemalloc2.
 """
 
 import argparse
+import os
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -19,6 +21,7 @@ from torch_geometric.nn.models import SGFormer
 
 from bench.models.captured_speed import CLASS_COUNT, FEATURE_COUNT, generate_graph
 from bench.models.speed import describe_seconds, measure_halograph
+from bench.peers import ALLOCATOR_ENVIRONMENT
 
 
 class LookupNetwork(torch.nn.Module):
@@ -87,8 +90,13 @@ def main() -> None:
         "steps": 20,
     }.items():
         parser.add_argument(f"--{name}", type=int, default=default)
-    parser.set_defaults(clock="cpu")
+    parser.add_argument("--clock", choices=["wall", "cpu"], default="wall", help="cpu suits a busy machine")
     options = parser.parse_args()
+    # This process is the peer, and the jobs that it starts keep their own allocator.
+    if not os.environ.items() >= ALLOCATOR_ENVIRONMENT.items():
+        os.execve(sys.executable, sys.orig_argv, os.environ | ALLOCATOR_ENVIRONMENT)
+    for name in ALLOCATOR_ENVIRONMENT:
+        del os.environ[name]
     torch.set_num_threads(1)
     cases: dict[str, tuple[torch.nn.Module, Data]] = {}
     if "lookup" in options.cases:

@@ -116,7 +116,10 @@ std::vector<std::string> list_architecture_conflicts(const ModelSpec& trained, c
   if (!is_hidden_layer(trained, 0) && !has_hidden_input(trained, 0) && !trained.pairs) {
     expected.erase("hidden");
   }
-  const json actual = describe_architecture(job);
+  json actual = describe_architecture(job);
+  // A description omits this setting if it is 0.
+  expected["node_embeddings"] = trained.config.node_embeddings;
+  actual["node_embeddings"] = job.config.node_embeddings;
   std::vector<std::string> conflicts;
   for (const auto& [name, value] : expected.items()) {
     if (value != actual.value(name, value)) {

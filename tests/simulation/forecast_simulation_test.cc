@@ -26,6 +26,7 @@ std::vector<Scenario> draw_forecast_scenarios(uint64_t seed_count) {
       config.checkpoint_interval = drawn.checkpoint_interval;
       config.keep_checkpoints = drawn.keep_checkpoints;
       config.exchange = seed % 2 == 0 ? "exact" : "corrected";
+      config.node_embeddings = seed % 5 == 0 ? 2 : 0;
       config.window = 3;
       config.horizon = 2;
       config.batch_size = 2;

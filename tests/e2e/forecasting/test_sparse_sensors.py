@@ -34,9 +34,9 @@ class LayerStack(torch.nn.Module):
         self.head = torch.nn.Linear(WIDTH, HORIZON)
         self.centered_index = centered_index
 
-    def forward(self, x, edge_index, series):
+    def forward(self, x, edge_index, series, node_embeddings=0):
         hidden = self.projection(torch.cat([x, series.flatten(1)], dim=1))
-        hidden = hidden + self.static_layer(x, edge_index)
+        hidden = hidden + self.static_layer(x, edge_index) + node_embeddings
         for index, layer in enumerate(self.layers):
             hidden = hidden + (layer(hidden, edge_index).square() + 0.5).log()
             if index == self.centered_index:
@@ -78,20 +78,30 @@ def test_random_models_have_the_losses_and_metrics_of_pytorch(seed, shared_clust
     layer_names = random.permutation([list(LAYERS)[seed], *random.choice(list(LAYERS), 1 + seed % 2)])
     module = LayerStack(layer_names, centered_index=0 if seed % 4 == 3 else None)
     loss = compute_squared_losses if seed % 3 == 0 else None
-    model = halograph.export_model(module, make_window_data(windows, 9), tmp_path / "model", loss)
+    example, has_embeddings = make_window_data(windows, 9), seed in (1, 2, 3, 6)
+    example.node_embeddings = torch.zeros(NODE_COUNT, WIDTH) if has_embeddings else None
+    model = halograph.export_model(module, example, tmp_path / "model", loss)
     flags = ["--model", model, "--batch-size=2", "--learning-rate=0.01", "--steps", STEP_COUNT]
     flags += ["--evaluation-interval=2", "--exchange=exact", "--threads", 1 + seed % 2]
     flags += [] if loss else ["--loss=mse"]
 
-    job_id = shared_cluster.submit_job(windows.graph.prepare_dataset(tmp_path), 1 + (seed + 2) % 3, *flags)
-    run = shared_cluster.finish_job(job_id, tmp_path / "run")
+    dataset = windows.graph.prepare_dataset(tmp_path)
+    run = shared_cluster.finish_job(
+        shared_cluster.submit_job(dataset, 1 + (seed + 2) % 3, *flags), tmp_path / "run"
+    )
+
+    embeddings = []
+    if has_embeddings:
+        job_id = shared_cluster.submit_job(dataset, 1, "--model", model, "--steps=0")
+        start = shared_cluster.finish_job(job_id, tmp_path / "start")
+        embeddings.append(torch.tensor(start.read_array("node_embeddings"), requires_grad=True))
 
     def compute_scores(times):
         batch = [make_window_data(windows, time) for time in times]
-        scores = [module(data.x, data.edge_index, data.series) for data in batch]
+        scores = [module(data.x, data.edge_index, data.series, *embeddings) for data in batch]
         return torch.stack(scores), torch.stack([data.y for data in batch])
 
-    optimizer, losses = torch.optim.Adam(module.parameters(), 0.01), []
+    optimizer, losses = torch.optim.Adam([*module.parameters(), *embeddings], 0.01), []
     for step in range(STEP_COUNT):
         scores, targets = compute_scores(windows.select_batch(0, step, 2))
         mean_loss = (scores[~targets.isnan()] - targets[~targets.isnan()]).square().mean()
