@@ -341,11 +341,13 @@ HWY_NOINLINE void multiply_entries(SlicedEdges::Entries<Index> entries, Operands
     // A constant count avoids an unpredictable branch. Longer slices have the time to wait.
     prefetch_stream(operands.columns,
                     std::is_same_v<Index, uint16_t> ? 3 * kCacheLineBytes / sizeof(Index) : entry_count);
-    if constexpr (std::is_same_v<Index, uint32_t>) {
+    if constexpr (std::is_same_v<Output, RowOutput>) {
       due_addend_count = std::min(due_addend_count + kSlotCount * stride, addend_count);
       for (; addend_index < due_addend_count; addend_index += kColumnAlignment) {
         prefetch_line(output.addend + addend_index);
       }
+    }
+    if constexpr (std::is_same_v<Index, uint32_t>) {
       const bool has_upcoming_columns =
           entries.is_scattered &&
           entry_count + distance <= static_cast<size_t>(entries.columns_end - operands.columns);

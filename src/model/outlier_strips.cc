@@ -131,7 +131,8 @@ std::optional<OutlierStrips> find_outlier_strips(const Visit& visit, const Measu
   if (size <= kMinSuspectRatio * *middle) {
     return std::nullopt;
   }
-  const auto [maxima, sizes] = measure_strips(source, columns, strip_count, 1, scratch);
+  const StripSizes strips = measure_strips(source, columns, strip_count, 1, scratch);
+  const std::span sizes = strips.sizes;
   std::vector sorted_sizes(sizes.begin(), sizes.end());
   const auto largest_regular = sorted_sizes.begin() + strip_count / kStripsPerOutlier;
   std::ranges::nth_element(sorted_sizes, largest_regular, std::greater());
@@ -142,7 +143,7 @@ std::optional<OutlierStrips> find_outlier_strips(const Visit& visit, const Measu
     if (is_outlier[strip] == 0) {
 #pragma omp simd
       for (size_t column = 0; column < column_count; ++column) {
-        const float maximum = maxima[strip * column_count + column];
+        const float maximum = strips.maxima[strip * column_count + column];
         regular_maxima[column] = maximum > regular_maxima[column] ? maximum : regular_maxima[column];
       }
     }

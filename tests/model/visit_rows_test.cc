@@ -244,9 +244,9 @@ TEST_F(VisitRowsTest, MeansOfTheLargestCodesAreWithinOneCode) {
   const GetValue get_source = [](size_t row, size_t column) {
     return column % 3 == 0 ? 1 : std::abs(make_random_values(4)(row, column));
   };
-  std::vector<float> scales;
+  std::vector<float> scales(kOutputCount);
   for (uint32_t row = 0; row < kOutputCount; ++row) {
-    scales.push_back(1 / static_cast<float>(std::max<EdgeIndex>(matrix.get_degree(row), 1)));
+    scales[row] = 1 / static_cast<float>(std::max<EdgeIndex>(matrix.get_degree(row), 1));
   }
   run_on_each_instruction_set([&] {
     if (!has_integer_strips()) {
