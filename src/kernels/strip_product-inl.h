@@ -154,7 +154,7 @@ HWY_INLINE WordVector load_part(const uint32_t* words, size_t line_stride, size_
   return load_words(words + part / kLineVectorCount * line_stride + part % kLineVectorCount * kLaneCount);
 }
 
-// broadcast_word, whose integer instruction is slower on some processors with only AVX2.
+// broadcast_word, with the floating-point instruction that GCC does not choose for integers.
 HWY_INLINE WordVector broadcast_factor(const uint32_t* word) {
 #if HWY_TARGET == HWY_AVX2
   __m256i raw;

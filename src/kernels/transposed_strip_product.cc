@@ -233,8 +233,8 @@ void add_tile_product(const TransposedProduct& product, uint32_t* sums, const Pr
                              prepare_operand(product, product.right, product.right_column_count, buffers[1]),
                              product.row_count, left_excess};
   Prefetcher prefetcher(prefetched, count_blocks(product.left_column_count, product.right_column_count));
-  // One line of the right operand has too few products to repay the excess.
-  const bool allows_pairs = product.right_column_count > kColumnAlignment;
+  // One panel of the right operand has too few products to repay the excess.
+  const bool allows_pairs = product.right_column_count > Operand::kPanelWidth;
   visit_products(product.format, allows_pairs,
                  [&]<typename Products>(Products /*products*/) HALOGRAPH_INLINE {
                    if constexpr (Products::kHasPairs) {

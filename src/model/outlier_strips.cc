@@ -12,9 +12,9 @@ namespace halograph {
 namespace {
 
 // The size of some rows is the Euclidean norm of their columns' maxima. All strips are measured if that of
-// the gradient exceeds that of a sample's median strip by this factor.
-constexpr float kMinSuspectRatio = 10;
-constexpr uint32_t kSampledStripCount = 32;
+// the gradient exceeds that of the third largest strip of a sample by this factor.
+constexpr float kMinSuspectRatio = 6;
+constexpr uint32_t kSampledStripCount = 16;
 // Each run of strips has its own calls of the kernels, so at most one strip in this many is an outlier, and
 // only if that shrinks the size of the others by kMinGain.
 constexpr uint32_t kStripsPerOutlier = 16;
@@ -116,7 +116,7 @@ std::optional<OutlierStrips> find_outlier_strips(const Visit& visit, const Measu
   const StripSource source = {.values = gradient.values,
                               .column_count = column_count,
                               .codes = gradient.has_codes() ? gradient.code_rows->codes : nullptr};
-  if (strip_count < kStripsPerOutlier) {
+  if (strip_count < std::max(kStripsPerOutlier, kSampledStripCount)) {
     return std::nullopt;
   }
   const GradientColumns columns = describe_columns(gradient, column_count, scratch);
@@ -124,11 +124,11 @@ std::optional<OutlierStrips> find_outlier_strips(const Visit& visit, const Measu
   if (!std::isfinite(size)) {
     return std::nullopt;
   }
-  const uint32_t step = std::max(strip_count / kSampledStripCount, 1U);
-  const std::span sample = measure_strips(source, columns, strip_count / step, step, scratch).sizes;
-  const auto middle = sample.begin() + std::ssize(sample) / 2;
-  std::ranges::nth_element(sample, middle);
-  if (size <= kMinSuspectRatio * *middle) {
+  const uint32_t step = strip_count / kSampledStripCount;
+  const std::span sample = measure_strips(source, columns, kSampledStripCount, step, scratch).sizes;
+  const auto third_largest = sample.begin() + 2;
+  std::ranges::nth_element(sample, third_largest, std::greater());
+  if (size <= kMinSuspectRatio * *third_largest) {
     return std::nullopt;
   }
   const StripSizes strips = measure_strips(source, columns, strip_count, 1, scratch);
