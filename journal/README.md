@@ -53,6 +53,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | Entry | Decision | Status |
 |---|---|---|
 | [subgraphs](subgraphs.md) | GraphSAGE, GCN and GIN run on cache-resident subgraphs, with 16 bits forward and 8 backward in large jobs. | Current |
+| [kernel-limits](kernel-limits.md) | A real job's CPU time is in the kernels, whose products are near their limits. | Current |
 | [kernels](kernels.md) | A pass takes tiles of rows through all of its SIMD kernels while they are in the cache. | Current for GAT and GINE, in fp32; see [subgraphs](subgraphs.md) |
 | [fp32-tuning](fp32-tuning.md) | The fp32 step was tuned against its roofline, one change at a time. | Current for GAT and GINE; see [subgraphs](subgraphs.md) |
 | [int16](int16.md) | int16 with a scale per row was the only reduced format. | **Superseded** by [subgraphs](subgraphs.md) |

@@ -205,3 +205,25 @@ A block of edges without locality no longer has a list of prefetches, which lowe
 The first guess was that an estimate of each product's rounding error finds all harmful data. At a limit of 0.2% it missed a frequent sentinel value, whose gradient had an error of 27%. A second test for unbalanced columns still left a median error of 32% per element, because later layers rounded away what the first had kept. So a subgraph that fails the second test computes all its later layers in fp32. After the first test, those layers' own tests suffice. On the road-sensor graph, GraphSAGE's estimates have a median of 0.013 to 0.025% and a maximum of 0.05%, against a limit of 0.08%.
 
 Neither test sees a row of zeros, whose rounding error a layer normalization multiplies by 316. The normalization now checks each row's deviation, and repeats the product in fp32. The check omits its epsilon, since a later normalization undoes that.
+
+## Hubs
+
+Graphs with hubs had larger errors in `mixed` than the docs stated. A hub's gradient is the sum of many rows' shares, so it set the 8-bit scales of its whole subgraph, and left the other rows less than one code. This is the error of the worst weight matrix against fp32, in percent of its norm, at steps 0, 20, 40 and 60 of the main job's model:
+
+| Graph | Common scales | Outlier strips apart |
+|---|---|---|
+| Power law with a 30% cut, 64,000 nodes | 5.9, 8.4, 12.0, 10.2 | 4.0, 6.0, 8.2, 7.8 |
+| `hubs`, 100,000 nodes | 5.5, 5.2, 8.1, 4.6 | 2.7, 5.0, 6.9, 2.9 |
+| The same, GIN | 2.6, 3.2, 10.5, 8.5 | 1.3, 2.7, 10.5, 8.0 |
+| road-sensor, 78,000 nodes | 3.4, 4.4, 7.1, 8.0 | 3.4, 4.3, 7.2, 8.5 |
+
+`int16` stayed within 1.3% throughout. Up to one strip in 16 now keeps the common scales, and the others get their own, if that halves them. Both groups take the same kernels, so the noise stays unbiased. A sample of 16 strips decides whether all are measured. In 300 steps on road-sensor, 12% of the products were measured and 4% were divided; on the power-law graph, 29% and 23%, and its step takes 2 to 4% longer despite [other gains](kernel-limits.md).
+
+| Tried | Result |
+|---|---|
+| Heavy rows in fp32, by count | Needs a gather of the saved strips and a scatter into codes |
+| A strip is an outlier if any column exceeds 6 times its mean | At width 256, rarely active units divided most products: 17% slower |
+| The other strips' own maxima, without a lower limit | GIN's error rose to 36%. A column whose scale shrinks most multiplies the rounding of its weights, which have the largest column's steps |
+| Measuring all strips whenever the sample's median is small | 4% of a road-sensor step |
+
+**No bound relative to the gradient's norm can hold.** The noise follows the nodes' terms, and their sum shrinks as training converges, which is why the last two rows rise. GIN's error there has no outlier strip behind it, and its cause was not isolated.
