@@ -62,7 +62,7 @@ On 400,000 nodes, with CPU quotas of 10% and 3.3% on a busy host, the goodput wa
 
 ## Slow workers as intermediaries
 
-A worker that is certainly 1.3 times slower than the median moves to the end of its group in an all-reduce, so it owns no slice. The groups stay, so few connections are opened. In a relayed round it sends through a gateway, which was cheaper to build than a route without it, and costs two more hops for its own payloads. Neither was timed by itself.
+A worker that is certainly 1.3 times slower than the median moves to the end of its group in an all-reduce, so it owns no slice. The groups stay, so few connections are opened. In a relayed round it sends through a gateway, which was cheaper to build than a route without it, and costs two more hops for its own payloads. Neither was timed by itself. [Another route](slowest-machine.md#slow-relays) has since replaced that gateway.
 
 ## The leader
 

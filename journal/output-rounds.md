@@ -57,7 +57,7 @@ One round puts noise into the outputs of the copies, and the owner's part raises
 |---|---|
 | Send each part in the units of the outputs | Not built. A contributor's part would be about two bits shorter, but each would add the whole error bound to the outputs. A mean is multiplied by its share after it arrives, so the owner's outputs have about the error of two rounds |
 | A looser bound for the owner's part, which only gradients depend on | Not built. The loss is not linear in it, so its noise would bias them |
-| Two rounds for hubs alone, or their parts in an all-reduce | Not built. A hub's gradient reaches nearly every subgraph, so the wait would remain |
+| Two rounds for hubs alone, or their parts in an all-reduce | Not built. A hub's gradient reaches nearly every subgraph, so the wait would remain. Their parts are now [summed within the round](slowest-machine.md#hubs) |
 | Copying runs of slots at once, and rows in blocks of a constant size | Dropped. It saved 0.2% of a job's CPU time |
 | New neighbors for each pair of contributors | Not built. Where most blocks read from three quarters of the others, all become neighbors. Elsewhere two rounds remain, and have few messages |
 | A plan of its own for evaluations, without the other nodes' rows | Not built. Other slots would change the last bits, and the results' pass must give the metrics of a scheduled evaluation. It would save 40% of the output layer's aggregation, which is 15% of an evaluation's arithmetic |
