@@ -50,6 +50,7 @@ SCENARIOS = {
     "slow-off": Scenario(slow_worker_count=1, rebalance=False),
     "rotating": Scenario(slow_worker_count=2, rotation_seconds=2),
     "changing": Scenario(slow_worker_count=1, rotation_seconds=5),
+    "bursts": Scenario(slow_worker_count=2, rotation_seconds=SLOW_POLL_SECONDS),
     "three-slow": Scenario(slow_worker_count=3),
     "slow-ends": Scenario(slow_worker_count=1, end_share=0.4),
     "link": Scenario(has_slow_link=True),
