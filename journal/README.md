@@ -108,6 +108,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [peer-connections](peer-connections.md) | `PeerMesh` adds ordering, resending and fencing to plain authenticated connections. | Current |
 | [collectives](collectives.md) | The all-reduce sums in nested groups, and small all-to-all payloads are relayed. | Current |
 | [blocks](blocks.md) | A worker runs its blocks as fibers in lockstep, and sums over blocks are binned integers. | Current |
+| [batches](batches.md) | Each step of a job with batches runs the ordinary pass on its receptive field, and a batch has short runs from many strata. | Current |
 | [block-moves](block-moves.md) | A worker builds a block from the other blocks' set-up logs, and blocks move while the job trains. Stealing was not built. | Current |
 | [output-rounds](output-rounds.md) | The participants of a training node each compute its loss's gradient, which saves a round. | Current |
 | [move-policy](move-policy.md) | Workers estimate each other's slowdown since its last change, and move blocks only where the gain exceeds the noise. | Current |

@@ -71,6 +71,17 @@ def average_over_ranks(values: Tensor) -> Tensor:
     return mean
 
 
+def apply_mean_gradients(loss: Tensor, optimizer: torch.optim.Optimizer, learning_rate: float) -> None:
+    group = optimizer.param_groups[0]
+    parameters = group["params"]
+    mean = average_over_ranks(nn.utils.parameters_to_vector(torch.autograd.grad(loss, parameters)))
+    parts = torch.split(mean, [parameter.numel() for parameter in parameters])
+    for parameter, part in zip(parameters, parts, strict=True):
+        parameter.grad = part.view_as(parameter)
+    group["lr"] = learning_rate
+    optimizer.step()
+
+
 def train_rank(rank: int, job: Job, rendezvous: str) -> None:
     arguments = job.arguments
     torch.set_num_threads(1)
@@ -96,16 +107,10 @@ def train_rank(rank: int, job: Job, rendezvous: str) -> None:
             )
             nodes, _, blocks = sampler.sample(job.graph, seeds)
             logits = model(blocks, job.inputs.index_select(0, nodes), arguments.dropout)
-            gradients = torch.autograd.grad(functional.cross_entropy(logits, job.labels[seeds]), parameters)
-            mean = average_over_ranks(nn.utils.parameters_to_vector(gradients))
-            parts = torch.split(mean, [parameter.numel() for parameter in parameters])
-            for parameter, part in zip(parameters, parts, strict=True):
-                parameter.grad = part.view_as(parameter)
             step_count += 1
-            optimizer.param_groups[0]["lr"] = arguments.learning_rate * min(
-                step_count / WARM_UP_STEP_COUNT, 1, arguments.decay_step / step_count
-            )
-            optimizer.step()
+            factor = min(step_count / WARM_UP_STEP_COUNT, 1, arguments.decay_step / step_count)
+            loss = functional.cross_entropy(logits, job.labels[seeds])
+            apply_mean_gradients(loss, optimizer, arguments.learning_rate * factor)
             for average, parameter in zip(averaged_model.parameters(), parameters, strict=True):
                 average.data.lerp_(parameter.data, arguments.averaging_rate)
         with torch.no_grad():

@@ -154,8 +154,9 @@ std::span<const JobConfigField> get_job_config_fields() {
        0,
        0,
        {"adam", "adamw", "whitened"}},
-      make_automatic(
-          {"steps", &Config::steps, "Number of optimizer updates; auto is 400 for adam", 0, kMaxSteps}),
+      make_automatic({"steps", &Config::steps,
+                      "Number of optimizer updates; auto is 400, and up to 2000 with batch_size", 0,
+                      kMaxSteps}),
       make_automatic({"learning_rate", &Config::learning_rate, "Learning rate", 0, 1e30}),
       {"learning_rate_schedule",
        &Config::learning_rate_schedule,
@@ -199,14 +200,16 @@ std::span<const JobConfigField> get_job_config_fields() {
         "hits_at_50", "hits_at_100"}},
       {"target_metric", &Config::target_metric,
        "Stop once the validation metric is this good, such as 0.95 for an accuracy; 0 disables", 0, 1e30},
-      {"seed", &Config::seed, "Seed of the initial weights, dropout masks, negative pairs and windows", 0,
+      {"seed", &Config::seed, "Seed of the initial weights, dropout masks, negative pairs and batches", 0,
        1e15},
       make_zero_automatic(
           {"window", &Config::window, "Time steps that a forecast reads; auto is 12", 0, 1 << 14}),
       make_zero_automatic(
           {"horizon", &Config::horizon, "Time steps that a forecast predicts; auto is 12", 0, 4096}),
-      make_zero_automatic({"batch_size", &Config::batch_size,
-                           "Windows per update of a forecasting job; auto is 16", 0, 1 << 16}),
+      make_zero_automatic(
+          {"batch_size", &Config::batch_size,
+           "Training nodes, pairs or windows per update; auto is all nodes or pairs, and 16 windows", 0,
+           1e15}),
       {"time_features", &Config::time_features,
        "Cycles whose sine and cosine a forecast reads: any of hour, day, week and year, with commas"},
       make_zero_automatic(

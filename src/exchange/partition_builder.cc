@@ -15,6 +15,7 @@
 #include "exchange/pair_endpoints.h"
 #include "exchange/row_order.h"
 #include "exchange/static_exchange.h"
+#include "exchange/training_ranks.h"
 #include "model/architecture.h"
 
 namespace halograph {
@@ -396,12 +397,18 @@ Partition build_partition(const JobConfig& config, const DatasetInfo& dataset, c
                       map.shard_partitions.size() + 1 == dataset.shard_offsets.size(),
                   "the block map matches the blocks and the dataset");
   adapt_shards(config, dataset, shards, pool);
+  std::vector<RankRange> training_ranks;
+  if (config.batch_size > 0 && config.steps != 0 && !dataset.series) {
+    training_ranks = rank_training_rows(dataset, shards, collective);
+  }
   std::optional<PairEndpoints> endpoints;
   if (dataset.pair_count > 0) {
     endpoints.emplace(dataset, map, std::move(shards.pairs), negative_candidates, collective, pool);
   }
-  return PartitionBuilder(dataset, map, std::move(shards), collective, pool)
-      .build_partition(config, std::move(endpoints));
+  Partition partition = PartitionBuilder(dataset, map, std::move(shards), collective, pool)
+                            .build_partition(config, std::move(endpoints));
+  partition.graph.training_ranks = std::move(training_ranks);
+  return partition;
 }
 
 }  // namespace halograph

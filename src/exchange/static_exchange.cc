@@ -74,6 +74,9 @@ void read_rows(const HaloLayout& layout, uint32_t neighbor, Round round, ByteVie
 }  // namespace
 
 uint64_t BlockStaticExchange::connect_neighbors(size_t row_bytes, uint64_t max_worker_byte_count) {
+  if (traffic_ != TrafficClass::kSetup) {
+    return 1;
+  }
   RoundLoad load = {.is_single_use = true, .max_worker_byte_count = max_worker_byte_count};
   row_bytes = std::max<size_t>(row_bytes, 1);
   if (first_row_bytes_ == 0) {
@@ -98,8 +101,7 @@ void BlockStaticExchange::transfer_rows(const StaticRows& rows) {
   for (uint64_t index = 0; index < round_count; ++index) {
     for (; started_count < std::min(index + kConcurrentRoundCount, round_count); ++started_count) {
       collective_.start_round(kStaticRowsTag,
-                              write_payloads(layout_, {started_count, round_count}, rows, pool_),
-                              TrafficClass::kSetup);
+                              write_payloads(layout_, {started_count, round_count}, rows, pool_), traffic_);
     }
     const std::vector<Bytes> payloads = collective_.finish_round(kStaticRowsTag);
     pool_.run_tasks(payloads.size(), [&](size_t neighbor, int /*thread_index*/) {
@@ -111,12 +113,12 @@ void BlockStaticExchange::transfer_rows(const StaticRows& rows) {
 std::vector<Bytes> BlockStaticExchange::exchange_payloads(std::vector<Bytes> payloads) {
   // The payloads describe halo rows. Only the route depends on their size.
   connect_neighbors(sizeof(LocalRowId), /*max_worker_byte_count=*/UINT64_MAX);
-  collective_.start_round(kStaticRowsTag, std::move(payloads), TrafficClass::kSetup);
+  collective_.start_round(kStaticRowsTag, std::move(payloads), traffic_);
   return collective_.finish_round(kStaticRowsTag);
 }
 
 void BlockStaticExchange::sum_over_partitions(std::span<double> values) {
-  collective_.sum_over_blocks(values, TrafficClass::kSetup);
+  collective_.sum_over_blocks(values, traffic_);
 }
 
 }  // namespace halograph

@@ -19,6 +19,14 @@ class BlockStaticExchange final : public StaticExchange {
                       size_t max_round_bytes = kMaxStaticRoundBytes)
       : layout_(layout), collective_(collective), pool_(pool), max_round_bytes_(max_round_bytes) {}
 
+  // For use within a training step. It keeps the route of the step's rounds, and counts as their traffic.
+  static BlockStaticExchange make_step_exchange(const HaloLayout& layout, BlockCollective& collective,
+                                                ThreadPool& pool) {
+    BlockStaticExchange exchange(layout, collective, pool);
+    exchange.traffic_ = TrafficClass::kBoundary;
+    return exchange;
+  }
+
   PartitionId get_partition() const override { return collective_.get_block(); }
   uint32_t get_partition_count() const override { return collective_.get_block_count(); }
 
@@ -37,6 +45,7 @@ class BlockStaticExchange final : public StaticExchange {
   ThreadPool& pool_;
   size_t max_round_bytes_;
   size_t first_row_bytes_ = 0;
+  TrafficClass traffic_ = TrafficClass::kSetup;
 };
 
 }  // namespace halograph

@@ -2,13 +2,14 @@
 
 #include "common/exchange_scheme.h"
 #include "model/architecture.h"
+#include "model/batch_spec.h"
 
 namespace halograph {
 namespace {
 
 // The nodes or pairs whose losses one update averages. A node counts once in each window of a batch.
 uint64_t count_rows_per_update(const ModelSpec& spec) {
-  return spec.series ? spec.config.batch_size * uint64_t{spec.series->sensor_count} : spec.train_count;
+  return spec.series ? spec.config.batch_size * uint64_t{spec.series->sensor_count} : count_batch_rows(spec);
 }
 
 }  // namespace

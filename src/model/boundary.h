@@ -50,7 +50,8 @@ struct FreshRound {
 
 // Rows that arrive within the pass that computes them. A round calls the methods in this order. Those that
 // take slots have one fp32 row per slot, skip kNoSlot, and run concurrently for different slots.
-// Every sent slot is written, and all training passes have the same rounds with the same slots.
+// Every sent slot is written, and all training passes have the same rounds, with the same slots unless
+// the job has batches.
 class FreshBoundary {
  public:
   virtual ~FreshBoundary() = default;
@@ -112,6 +113,8 @@ class StaleBoundary {
   virtual void add_remote_gradients(int point, const RowTile& owned_tile, const uint8_t* active_mask) = 0;
 };
 
+class StaticExchange;
+
 // Of a training pass. Without `stale`, every row is fresh.
 struct Boundary {
   FreshBoundary& fresh;
@@ -120,6 +123,8 @@ struct Boundary {
   // the noise of this step's masks into later steps. Where a layer is linear in its input, such a row is the
   // expectation of the owner's own, so the gradient through the owner's masks stays unbiased.
   bool denoises_rows = false;
+  // A pass of a batch plans its rows through it, before its first round.
+  StaticExchange* batch_exchange = nullptr;
 };
 
 // By neighbor, one byte for each of its NeighborRows, which is 1 if the row travels and otherwise 0.

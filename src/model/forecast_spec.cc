@@ -23,6 +23,7 @@ using program::Opcode;
 
 constexpr int64_t kDefaultStepCount = 12;
 constexpr int64_t kDefaultBatchSize = 16;
+constexpr int64_t kMaxBatchSize = 1 << 16;
 // Each has sums of its own in every evaluation.
 constexpr int64_t kMaxOutputCount = 4096;
 constexpr int64_t kMaxWindowValueCount = 1 << 14;
@@ -67,7 +68,6 @@ std::vector<const Cycle*> parse_cycles(const JobConfig& config) {
 void refuse_forecast_settings(const JobConfig& config) {
   for (const auto& [name, is_set] :
        {std::pair("window", config.window != 0), std::pair("horizon", config.horizon != 0),
-        std::pair("batch_size", config.batch_size != 0),
         std::pair("time_features", !config.time_features.empty()),
         std::pair("evaluation_windows", config.evaluation_windows != 0),
         std::pair("forecast_times", !config.forecast_times.empty())}) {
@@ -187,6 +187,10 @@ void attach_series(ModelSpec& spec) {
                 "window is {} and horizon is {}, expected at most {} and {} for {} channels", config.window,
                 config.horizon, kMaxWindowValueCount / channel_count, kMaxOutputCount / channel_count,
                 channel_count);
+  }
+  if (config.batch_size > kMaxBatchSize) {
+    throw_error(ErrorCode::kInvalidArgument, "batch_size is {}, expected at most {} windows",
+                config.batch_size, kMaxBatchSize);
   }
   refuse_background_rows(config);
   spec.output_count = config.horizon * channel_count;

@@ -7,6 +7,7 @@
 
 #include "common/random.h"
 #include "kernels/rows.h"
+#include "model/batch_spec.h"
 #include "model/destinations.h"
 #include "model/linear_algebra.h"
 #include "model/optimizer.h"
@@ -88,7 +89,12 @@ DenseMatrix interleave_inputs(const std::vector<DenseMatrix>& sources, const Inp
 bool is_node_sampled(const ModelSpec& spec, size_t layer_index, InputNodeId node) {
   const bool is_last = std::cmp_equal(layer_index + 1, spec.config.layers);
   const double sample_count = layer_index == 0 ? kFeatureSampleCount : kHiddenSampleCount;
-  const auto population = static_cast<double>(is_last ? spec.train_count : spec.node_count);
+  // A batch samples the rows that it computes. Their number is unknown, and more samples only cost time.
+  constexpr uint64_t kMinHiddenRowsPerBatchRow = 4;
+  const uint64_t hidden_row_count =
+      uses_batches(spec) ? std::min(spec.node_count, kMinHiddenRowsPerBatchRow * count_batch_rows(spec))
+                         : spec.node_count;
+  const auto population = static_cast<double>(is_last ? count_batch_rows(spec) : hidden_row_count);
   return convert_to_unit_interval(hash_keys(spec.config.seed, layer_index, node)) * population < sample_count;
 }
 

@@ -76,7 +76,8 @@ bool needs_layer_program(const JobConfig& config) {
   }
   const Architecture& architecture = get_architecture({config});
   return config.pre_norm || config.window > 0 || config.node_embeddings > 0 ||
-         (architecture.make_factory == nullptr && architecture.make_matrix == nullptr);
+         (architecture.make_matrix == nullptr &&
+          (architecture.make_factory == nullptr || config.batch_size > 0));
 }
 
 program::Program build_layer_program(const ModelSpec& spec) {

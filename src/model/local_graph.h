@@ -41,6 +41,12 @@ struct LocalPairs : PairData {
   std::vector<NeighborRows> training_neighbors;
 };
 
+// Consecutive ranks of training rows; see batch_sampler.h.
+struct RankRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
 // Rows [0, owned_count) are owned nodes, and the next halo_count rows are copies of other partitions' nodes.
 struct LocalGraph {
   LocalRowId get_feature_row(LocalRowId row) const { return feature_rows.empty() ? row : feature_rows[row]; }
@@ -79,6 +85,11 @@ struct LocalGraph {
   // With pairs, `targets` has only the splits: kTrain for each row on which the training loss depends.
   LocalPairs pairs;
   std::shared_ptr<SeriesReader> series;  // of the owned rows, if the job forecasts
+
+  // With config.batch_size: those of the training nodes in the dataset's order, or of the training pairs.
+  std::vector<RankRange> training_ranks;
+  // Only in a ReceptiveField: by row, that row of the whole partition.
+  LargeVector<LocalRowId> partition_rows;
 
   std::vector<NeighborRows> neighbors;
   std::vector<PartitionId> neighbor_ids;  // of `neighbors`, ascending

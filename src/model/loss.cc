@@ -28,8 +28,7 @@ class ValueLoss final : public Loss {
         function_(spec.config),
         layout_(spec),
         target_scales_(list_column_scales(spec.standardization.targets, spec.output_count)),
-        targets_(std::move(targets)),
-        training_rows_(training_rows.begin(), training_rows.end()) {
+        targets_(std::move(targets)) {
     check_invariant(targets_.values.size() == targets_.splits.size() * output_count_,
                     "every owned row has output_count target values");
     std::vector<double> counts(2 * output_count_);
@@ -44,8 +43,8 @@ class ValueLoss final : public Loss {
     }
     exchange.sum_over_partitions(counts);
     const double total_weight = std::accumulate(labeled_counts.begin(), labeled_counts.end(), 0.0);
-    inverse_total_weight_ = total_weight > 0 ? 1 / total_weight : 1;
-    scale_ = targets_.sample_weights.empty() ? inverse_total_weight_ : 1;
+    total_weight_ = total_weight > 0 ? total_weight : 1;
+    select_training_rows(training_rows, /*scale=*/1);
     positive_weights_ = compute_class_weights(spec, positive_counts, labeled_counts);
     positive_weights_.resize(pad_column_count(output_count_));
   }
@@ -56,12 +55,18 @@ class ValueLoss final : public Loss {
     if (!targets_.sample_weights.empty()) {
       const std::span<float> shares = tile.allocate_values<float>(scores.row_count);
       for (uint32_t row = 0; row < scores.row_count; ++row) {
-        shares[row] = static_cast<float>(targets_.sample_weights[get_owned_row(row)] * inverse_total_weight_);
+        shares[row] = static_cast<float>(targets_.sample_weights[get_owned_row(row)] * value_share_);
         losses[row] *= shares[row];
       }
       copy_rows(scores, scores, {.row_scales = shares.data()});
     }
     return std::accumulate(losses.begin(), losses.end(), 0.0) * scale_;
+  }
+
+  void select_training_rows(std::span<const LocalRowId> rows, double scale) override {
+    training_rows_.assign(rows.begin(), rows.end());
+    value_share_ = scale / total_weight_;
+    scale_ = targets_.sample_weights.empty() ? value_share_ : 1;
   }
 
   size_t get_metric_sum_count() const override { return layout_.get_sum_count(); }
@@ -184,7 +189,8 @@ class ValueLoss final : public Loss {
   std::vector<double> target_scales_;  // from standardized values to the user's units
   NodeTargets targets_;
   std::vector<LocalRowId> training_rows_;
-  double inverse_total_weight_ = 0;      // of the labeled training values
+  double total_weight_ = 0;              // of the labeled training values
+  double value_share_ = 0;               // of one with the weight 1, in the training loss
   double scale_ = 0;                     // the factor of the mean that all rows share
   std::vector<float> positive_weights_;  // padded
 };

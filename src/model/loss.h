@@ -22,6 +22,9 @@ class Loss {
   // tile's share of the mean loss over all partitions.
   virtual double compute_gradient(Tile tile, const MatrixView& scores) const = 0;
 
+  // Replaces the training rows with some of them, whose shares of the mean are then multiplied by `scale`.
+  virtual void select_training_rows(std::span<const LocalRowId> rows, double scale) = 0;
+
   virtual size_t get_metric_sum_count() const = 0;
 
   // The tile's rows are owned rows. Adds to the sums that compute_metrics reads, and to `ranked_scores`

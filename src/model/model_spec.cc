@@ -8,6 +8,7 @@
 #include "common/exchange_scheme.h"
 #include "common/random.h"
 #include "model/architecture.h"
+#include "model/batch_spec.h"
 #include "model/class_weights.h"
 #include "model/forecast_spec.h"
 #include "model/loss_function.h"
@@ -65,11 +66,12 @@ void validate_model_spec(const ModelSpec& spec) {
   }
   if (spec.program && is_whitened(config)) {
     throw_error(ErrorCode::kInvalidArgument, "optimizer whitened does not support {}; use adam or adamw",
-                is_captured(config)          ? "a captured model"
-                : spec.series                ? "forecasting"
-                : config.node_embeddings > 0 ? "node_embeddings"
-                : config.pre_norm            ? "pre_norm"
-                                             : "model " + config.model);
+                is_captured(config)                              ? "a captured model"
+                : spec.series                                    ? "forecasting"
+                : config.node_embeddings > 0                     ? "node_embeddings"
+                : config.pre_norm                                ? "pre_norm"
+                : get_architecture(spec).make_factory != nullptr ? "batch_size with model " + config.model
+                                                                 : "model " + config.model);
   }
   // Their first layer's cached rows would be parameters of earlier steps.
   if (config.node_embeddings > 0 && find_implied_exchange_scheme(config) == ExchangeScheme::kBackground) {
@@ -80,6 +82,7 @@ void validate_model_spec(const ModelSpec& spec) {
   }
   validate_pair_spec(spec);
   validate_series_spec(spec);
+  validate_batch_spec(spec);
   validate_architecture(spec);
   validate_loss(spec);
   validate_class_weights(spec);

@@ -31,22 +31,28 @@ class MulticlassLoss final : public Loss {
     for (const LocalRowId row : training_rows.first(training_rows.size() - copy_count)) {
       class_sizes[classes_[row]] += get_sample_weight(sample_weights_, row);
     }
-    for (const LocalRowId row : training_rows) {
+    exchange.sum_over_partitions(class_sizes);
+    const double training_count = std::accumulate(class_sizes.begin(), class_sizes.end(), 0.0);
+    class_weights_ = compute_class_weights(spec, class_sizes, std::vector(class_count_, training_count));
+    total_weight_ = std::inner_product(class_sizes.begin(), class_sizes.end(), class_weights_.begin(), 0.0);
+    if (total_weight_ == 0 && training_count > 0 && spec.config.steps != 0) {
+      throw_error(ErrorCode::kInvalidArgument, "class_weights is 0 for the class of every training node");
+    }
+    select_training_rows(training_rows, /*scale=*/1);
+  }
+
+  void select_training_rows(std::span<const LocalRowId> rows, double scale) override {
+    training_classes_.clear();
+    training_weights_.clear();
+    for (const LocalRowId row : rows) {
       training_classes_.push_back(classes_[row]);
       if (!sample_weights_.empty()) {
         training_weights_.push_back(sample_weights_[row]);
       }
     }
-    exchange.sum_over_partitions(class_sizes);
-    const double training_count = std::accumulate(class_sizes.begin(), class_sizes.end(), 0.0);
-    class_weights_ = compute_class_weights(spec, class_sizes, std::vector(class_count_, training_count));
-    const double total_weight =
-        std::inner_product(class_sizes.begin(), class_sizes.end(), class_weights_.begin(), 0.0);
-    if (total_weight == 0 && training_count > 0 && spec.config.steps != 0) {
-      throw_error(ErrorCode::kInvalidArgument, "class_weights is 0 for the class of every training node");
-    }
+    class_scales_.clear();
     for (const float weight : class_weights_) {
-      class_scales_.push_back(total_weight > 0 ? weight / total_weight : 0);
+      class_scales_.push_back(total_weight_ > 0 ? scale * weight / total_weight_ : 0);
     }
   }
 
@@ -163,7 +169,8 @@ class MulticlassLoss final : public Loss {
   std::vector<int32_t> training_classes_;
   std::vector<float> training_weights_;  // the sample weights of the training rows
   std::vector<float> class_weights_;
-  std::vector<double> class_scales_;  // class_weights_, divided by their sum over all training nodes
+  double total_weight_ = 0;           // their sum over all training nodes
+  std::vector<double> class_scales_;  // by class, a node's share of the training loss
 };
 
 }  // namespace

@@ -69,6 +69,18 @@ PairSequence::PairSequence(const ModelSpec& spec, LocalPairs& pairs)
   }
 }
 
+std::vector<uint32_t> PairSequence::append_drawn_pairs(std::vector<uint32_t> stored_pairs) const {
+  std::vector<uint32_t> pairs = std::move(stored_pairs);
+  for (size_t index = 0, stored_count = pairs.size(); index < stored_count; ++index) {
+    const auto positive = std::ranges::equal_range(positive_pairs_, pairs[index]);
+    const auto positive_index = static_cast<uint32_t>(positive.begin() - positive_pairs_.begin());
+    for (uint32_t draw = 0; draw < positive.size() * negatives_per_pair_; ++draw) {
+      pairs.push_back(get_stored_count() + positive_index * negatives_per_pair_ + draw);
+    }
+  }
+  return pairs;
+}
+
 PairSequence::Endpoints PairSequence::draw_endpoints(uint32_t negative_index, Step step) const {
   const uint32_t positive_index = negative_index / negatives_per_pair_;
   const uint32_t pair = positive_pairs_[positive_index];

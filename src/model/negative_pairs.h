@@ -30,6 +30,9 @@ class PairSequence {
   uint32_t get_stored_count() const { return sources_.size(); }
   uint32_t get_pair_count() const { return sources_.size() + positive_pairs_.size() * negatives_per_pair_; }
 
+  // Returns `stored_pairs`, followed by the pairs that are drawn for them.
+  std::vector<uint32_t> append_drawn_pairs(std::vector<uint32_t> stored_pairs) const;
+
   struct Endpoints {
     LocalRowId source;
     LocalRowId destination;

@@ -38,6 +38,16 @@ void NodeEmbeddingInput::add_gradient(size_t instance_index, bool is_first) {
   });
 }
 
+void NodeEmbeddingInput::assign_field_gradient(const ProgramRunner& field_runner,
+                                               std::span<const LocalRowId> partition_rows) {
+  const MatrixView rows =
+      field_runner.get_output(program_.training_schedule, program_.node_embedding_gradient);
+  gradient_.assign(get_nodes().size() * width_, 0);
+  for (size_t row = 0; row < field_runner.get_input_node_ids().size(); ++row) {
+    std::copy_n(rows.get_row(row), width_, &gradient_[partition_rows[row] * width_]);
+  }
+}
+
 double NodeEmbeddingInput::divide_gradient(double divisor) {
   TileScheduler& scheduler = runner_.get_scheduler();
   const auto factor = static_cast<float>(1 / divisor);

@@ -21,6 +21,8 @@ class NodeEmbeddingInput {
 
   // Adds the gradient of the runner's last training pass, or with `is_first` replaces the earlier ones.
   void add_gradient(size_t instance_index, bool is_first);
+  // Replaces the gradient with that of a pass on a ReceptiveField, which has these partition_rows.
+  void assign_field_gradient(const ProgramRunner& field_runner, std::span<const LocalRowId> partition_rows);
   // Returns the squared norm of the quotient.
   double divide_gradient(double divisor);
   std::span<float> get_gradient() { return gradient_; }

@@ -14,7 +14,7 @@
 
 namespace halograph {
 
-// It keeps no row per pair beyond one batch of tiles. The embeddings of endpoints in other partitions are
+// It keeps no row per pair beyond one group of tiles. The embeddings of endpoints in other partitions are
 // past the encoder's last dropout and linear map, so they and their gradients travel within every pass.
 // Its results do not depend on the thread count.
 class PairDecoder {
@@ -25,7 +25,7 @@ class PairDecoder {
   PairDecoder& operator=(const PairDecoder&) = delete;
 
   // The pairs whose endpoints' gradients are stored at once.
-  static constexpr uint32_t kBatchPairsPerThread = 2 * TileScheduler::kRunRowCount;
+  static constexpr uint32_t kGroupPairsPerThread = 2 * TileScheduler::kRunRowCount;
 
   // Of one chunk of pairs: the sums of the metrics, and of the decoder's gradient.
   static size_t get_chunk_sum_bytes(const ModelSpec& spec);
@@ -33,6 +33,12 @@ class PairDecoder {
   // The encoder writes its training rows here before compute_gradient, and all of its owned rows before
   // evaluate_pairs.
   MatrixView get_embeddings() const { return embeddings_.get_rows({0, owned_count_}); }
+
+  // A collective call. Restricts the next compute_gradient, of `step`, to these ascending stored training
+  // pairs and the pairs drawn for them; see Loss::select_training_rows. Returns the owned rows that it will
+  // read.
+  std::vector<LocalRowId> select_training_pairs(std::vector<uint32_t> pairs, double scale, Step step,
+                                                StaticExchange& exchange);
 
   // A collective call. Returns this partition's share of the loss.
   double compute_gradient(std::span<const float> weights, Step step, FreshBoundary& boundary);
@@ -52,9 +58,10 @@ class PairDecoder {
   template <typename GetPair>
   PairRows gather_inputs(Tile& tile, const GetPair& get_pair, std::optional<Step> step,
                          LocalRowId* endpoint_rows) const;
-  // For a tile of training pairs within the batch that starts at `batch_begin`. Returns its loss.
-  double train_tile(Tile tile, uint32_t batch_begin, Step step);
-  void scatter_batch(uint32_t pair_count);
+  // For a tile of training pairs within the group that starts at `group_begin`. Returns its loss.
+  double train_tile(Tile tile, uint32_t group_begin, Step step);
+  void scatter_group(uint32_t pair_count);
+  void clear_gradients();
 
   const ModelSpec& spec_;
   LocalRowId owned_count_;
@@ -63,6 +70,7 @@ class PairDecoder {
   PairSequence pairs_;
   LargeVector<float> features_;
   std::vector<uint32_t> training_pairs_;
+  std::optional<std::vector<LocalRowId>> batch_rows_;  // the ascending endpoints, after select_training_pairs
   std::unique_ptr<Loss> loss_;
   RowTransfer training_transfer_;
   RowTransfer evaluation_transfer_;
@@ -72,9 +80,9 @@ class PairDecoder {
   // Both have the owned rows and the endpoints in other partitions.
   Matrix embeddings_;
   Matrix gradients_;
-  // Two entries for each pair of a batch: an endpoint's row, and that pair's term of its gradient.
-  std::vector<LocalRowId> batch_rows_;
-  Matrix batch_gradients_;
+  // Two entries for each pair of a group: an endpoint's row, and that pair's term of its gradient.
+  std::vector<LocalRowId> group_rows_;
+  Matrix group_gradients_;
 };
 
 // Null unless the targets of `spec` are pairs.

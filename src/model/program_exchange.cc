@@ -44,6 +44,13 @@ ProgramExchange::ProgramExchange(LocalGraph& graph, const program::RowsByDepth& 
   graph.neighbors.clear();
 }
 
+ProgramExchange::ProgramExchange(const ReceptiveField& field, TileScheduler& scheduler)
+    : scheduler_(scheduler), grid_(field.graph, scheduler), transfer_(field.graph.neighbors) {
+  for (const ReceptiveField::Level& level : field.levels | std::views::take(program::kUnlimitedDepth)) {
+    transfers_by_depth_.emplace_back(level.neighbors);
+  }
+}
+
 RowMasks ProgramExchange::make_full_masks() const {
   RowMasks masks;
   for (size_t neighbor = 0; neighbor < get_neighbor_count(); ++neighbor) {

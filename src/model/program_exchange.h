@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "model/boundary.h"
+#include "model/receptive_field.h"
 #include "model/row_sums.h"
 #include "model/row_transfer.h"
 #include "program/executor.h"
@@ -16,6 +17,8 @@ class ProgramExchange {
  public:
   // Takes graph.neighbors. `scheduler` must outlive the exchange.
   ProgramExchange(LocalGraph& graph, const program::RowsByDepth& rows_by_depth, TileScheduler& scheduler);
+
+  ProgramExchange(const ReceptiveField& field, TileScheduler& scheduler);
 
   // Masks that select every row.
   RowMasks make_full_masks() const;

@@ -4,6 +4,8 @@
 #include <numeric>
 
 #include "common/random.h"
+#include "model/batch_selector.h"
+#include "model/batch_spec.h"
 #include "model/exchange_point.h"
 #include "model/forecast_model.h"
 #include "model/metric_sums.h"
@@ -12,12 +14,39 @@
 #include "model/pair_decoder.h"
 #include "model/program_runner.h"
 #include "model/program_spec.h"
+#include "program/hop_count.h"
 
 namespace halograph {
 namespace {
 
 using program::kNoValue;
 using program::Opcode;
+
+std::optional<BatchSelector> make_batch_selector(const ModelSpec& spec, LocalGraph& graph) {
+  if (!uses_batches(spec)) {
+    return std::nullopt;
+  }
+  const program::HopCount hops = program::count_training_hops(*spec.program);
+  select_edge_weights(spec, graph);
+  return BatchSelector{
+      BatchSampler(spec, graph),
+      ReceptiveFieldFinder({.hop_count = hops.count, .has_reverse_hops = hops.has_reverse_hops}, graph,
+                           {graph.edge_offsets, graph.edge_sources, graph.edge_weights}),
+      static_cast<double>(count_batches(spec))};
+}
+
+// The graph of a training pass: the partition, or the receptive field of a batch.
+struct TrainingGraph {
+  LocalRowId get_partition_row(LocalRowId row) const {
+    return partition_rows.empty() ? row : partition_rows[row];
+  }
+
+  ProgramRunner& runner;
+  LocalRowId owned_count = 0;
+  std::span<const LocalRowId> training_rows;        // ascending
+  std::span<const LocalRowId> partition_rows = {};  // as in LocalGraph
+  double loss_scale = 1;
+};
 
 class ProgramModel final : public Model {
  public:
@@ -30,6 +59,7 @@ class ProgramModel final : public Model {
                               program_.get_input_width(Opcode::kSampleWeights) == 0
                           ? graph.targets.sample_weights
                           : std::vector<float>()),
+        batches_(make_batch_selector(spec_, graph)),
         runner_(spec_, graph, exchange, pool),
         scheduler_(runner_.get_scheduler()) {
     for (const LocalRowId row : training_rows_) {
@@ -53,33 +83,22 @@ class ProgramModel final : public Model {
 
   double compute_gradient(std::span<const float> weights, Step step, const Boundary& boundary,
                           std::span<float> gradient, std::span<float> statistics) override {
-    const program::Schedule& schedule = program_.training_schedule;
-    double loss = 0;
-    runner_.load_weights(weights);
-    runner_.run_pass(schedule, std::array{hash_keys(spec_.config.seed, step)}, boundary,
-                     [&](const MatrixView& rows, size_t /*instance_index*/) {
-                       loss = decoder_ ? apply_pair_loss(rows, weights, step, boundary.fresh)
-                                       : apply_task_loss(rows);
-                     });
-    std::ranges::fill(gradient, 0);
-    if (decoder_) {
-      decoder_->collect_gradient(gradient);
+    if (!batches_) {
+      return run_training_pass({runner_, static_cast<LocalRowId>(splits_.size()), training_rows_}, weights,
+                               step, boundary, gradient, statistics);
     }
-    runner_.visit_gradients([&](size_t offset, std::span<const float> values, bool /*is_update*/) {
-      std::ranges::copy(values, &gradient[offset]);
-    });
-    if (spec_.config.node_embeddings > 0) {
-      node_embeddings_.add_gradient(/*instance_index=*/0, /*is_first=*/true);
-      statistics[0] = static_cast<float>(node_embeddings_.divide_gradient(1));
-    }
-    if (program_.training.losses != kNoValue) {
-      const MatrixView losses = runner_.get_output(schedule, program_.training.losses);
-      for (const LocalRowId row : training_rows_) {
-        const double share = get_training_share(row);
-        loss += share > 0 ? share * *losses.get_row(row) : 0;
+    ReceptiveField field = batches_->select_batch(step, loss_.get(), decoder_.get(), boundary);
+    ProgramRunner runner(runner_, field);
+    std::vector<LocalRowId> target_rows(field.levels[0].owned_count);
+    std::iota(target_rows.begin(), target_rows.end(), 0);
+    const TrainingGraph graph = {runner, field.graph.owned_count, target_rows, field.graph.partition_rows,
+                                 batches_->loss_scale};
+    if (const std::optional<MatrixView> shares = runner.find_input(Opcode::kTrainingShares)) {
+      for (LocalRowId row = 0; row < graph.owned_count; ++row) {
+        *shares->get_row(row) *= row < target_rows.size() ? static_cast<float>(graph.loss_scale) : 0;
       }
     }
-    return loss;
+    return run_training_pass(graph, weights, step, boundary, gradient, statistics);
   }
 
   std::vector<double> evaluate_nodes(std::span<const float> weights, FreshBoundary& boundary,
@@ -117,6 +136,38 @@ class ProgramModel final : public Model {
   }
 
  private:
+  double run_training_pass(const TrainingGraph& graph, std::span<const float> weights, Step step,
+                           const Boundary& boundary, std::span<float> gradient, std::span<float> statistics) {
+    const program::Schedule& schedule = program_.training_schedule;
+    double loss = 0;
+    graph.runner.load_weights(weights);
+    graph.runner.run_pass(schedule, std::array{hash_keys(spec_.config.seed, step)}, boundary,
+                          [&](const MatrixView& rows, size_t /*instance_index*/) {
+                            loss = decoder_ ? apply_pair_loss(graph, rows, weights, step, boundary.fresh)
+                                            : apply_task_loss(graph, rows);
+                          });
+    std::ranges::fill(gradient, 0);
+    if (decoder_) {
+      decoder_->collect_gradient(gradient);
+    }
+    graph.runner.visit_gradients([&](size_t offset, std::span<const float> values, bool /*is_update*/) {
+      std::ranges::copy(values, &gradient[offset]);
+    });
+    if (spec_.config.node_embeddings > 0) {
+      batches_ ? node_embeddings_.assign_field_gradient(graph.runner, graph.partition_rows)
+               : node_embeddings_.add_gradient(/*instance_index=*/0, /*is_first=*/true);
+      statistics[0] = static_cast<float>(node_embeddings_.divide_gradient(1));
+    }
+    if (program_.training.losses != kNoValue) {
+      const MatrixView losses = graph.runner.get_output(schedule, program_.training.losses);
+      for (const LocalRowId row : graph.training_rows) {
+        const double share = graph.loss_scale * get_training_share(graph.get_partition_row(row));
+        loss += share > 0 ? share * *losses.get_row(row) : 0;
+      }
+    }
+    return loss;
+  }
+
   void copy_node_input(Opcode opcode, const NodeTargets& targets, size_t row, float* output) const {
     if (opcode == Opcode::kSampleWeights) {
       *output = get_sample_weight(targets.sample_weights, row);
@@ -150,32 +201,49 @@ class ProgramModel final : public Model {
   }
 
   // Replaces the owned rows of `embeddings` with their gradient.
-  double apply_pair_loss(const MatrixView& embeddings, std::span<const float> weights, Step step,
-                         FreshBoundary& boundary) {
-    copy_owned_rows(embeddings, decoder_->get_embeddings());
+  double apply_pair_loss(const TrainingGraph& graph, const MatrixView& embeddings,
+                         std::span<const float> weights, Step step, FreshBoundary& boundary) {
+    if (!batches_) {
+      copy_owned_rows(embeddings, decoder_->get_embeddings());
+      const double loss = decoder_->compute_gradient(weights, step, boundary);
+      copy_owned_rows(decoder_->get_embedding_gradients(), embeddings);
+      return loss;
+    }
+    const MatrixView targets = embeddings.get_rows({0, static_cast<LocalRowId>(graph.training_rows.size())});
+    if (targets.row_count > 0) {
+      copy_rows(targets, decoder_->get_embeddings(), {.destination_rows = graph.partition_rows.data()});
+    }
     const double loss = decoder_->compute_gradient(weights, step, boundary);
-    copy_owned_rows(decoder_->get_embedding_gradients(), embeddings);
+    if (targets.row_count > 0) {
+      copy_rows(decoder_->get_embedding_gradients(), targets, {.source_rows = graph.partition_rows.data()});
+    }
+    clear_other_rows(graph, embeddings);
     return loss;
   }
 
   // Replaces the owned rows of `scores` with their gradient.
-  double apply_task_loss(const MatrixView& scores) {
+  double apply_task_loss(const TrainingGraph& graph, const MatrixView& scores) {
     std::vector<double> chunk_losses(scheduler_.get_chunk_count());
-    scheduler_.run_tiles({0, static_cast<LocalRowId>(training_rows_.size())}, [&](Tile tile) {
+    scheduler_.run_tiles({0, static_cast<LocalRowId>(graph.training_rows.size())}, [&](Tile tile) {
       const MatrixView values = tile.allocate_rows(ElementType::kFloat32, spec_.output_count);
-      const LocalRowId* rows = &training_rows_[tile.get_rows().begin];
+      const LocalRowId* rows = &graph.training_rows[tile.get_rows().begin];
       copy_rows(scores, values, {.source_rows = rows});
       chunk_losses[tile.get_chunk_index()] += loss_->compute_gradient(tile, values);
       copy_rows(values, scores, {.destination_rows = rows});
     });
-    scheduler_.run_tiles({0, static_cast<LocalRowId>(splits_.size())}, [&](const Tile& tile) {
+    clear_other_rows(graph, scores);
+    return std::accumulate(chunk_losses.begin(), chunk_losses.end(), 0.0);
+  }
+
+  // Zeroes the owned rows that do not train.
+  void clear_other_rows(const TrainingGraph& graph, const MatrixView& rows) {
+    scheduler_.run_tiles({0, graph.owned_count}, [&](const Tile& tile) {
       for (LocalRowId row = tile.get_rows().begin; row < tile.get_rows().end; ++row) {
-        if (splits_[row] != Split::kTrain) {
-          std::fill_n(scores.get_row(row), scores.column_count, 0);
+        if (batches_ ? row >= graph.training_rows.size() : splits_[row] != Split::kTrain) {
+          std::fill_n(rows.get_row(row), rows.column_count, 0);
         }
       }
     });
-    return std::accumulate(chunk_losses.begin(), chunk_losses.end(), 0.0);
   }
 
   // Makes the loss of each split the weighted mean of its nodes' captured `losses`.
@@ -201,6 +269,7 @@ class ProgramModel final : public Model {
   // The sample weights of the captured losses, unless the program applies them itself.
   std::vector<float> loss_weights_;
   double training_weight_ = 0;  // their sum over the training nodes of all partitions
+  std::optional<BatchSelector> batches_;
   ProgramRunner runner_;
   TileScheduler& scheduler_;
   NodeEmbeddingInput node_embeddings_{spec_, runner_};

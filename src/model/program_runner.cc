@@ -18,17 +18,30 @@ using program::ValueId;
 program::PartitionGraph take_partition_graph(const ModelSpec& spec, LocalGraph& graph,
                                              const program::RowsByDepth& rows_by_depth) {
   validate_index_inputs(spec, graph);
-  if (!uses_edge_weights(spec)) {
-    graph.edge_weights = LargeVector<float>();
-  } else if (graph.edge_weights.empty()) {
-    graph.edge_weights.assign(graph.edge_sources.size(), 1);  // See Preparation::has_unit_weights.
-  }
+  select_edge_weights(spec, graph);
   return {graph.halo_count,
           std::move(graph.input_node_ids),
           {std::move(graph.edge_offsets), std::move(graph.edge_sources), std::move(graph.edge_weights)},
           uses_edge_features(spec) ? spec.edge_feature_count : 0,
           std::move(graph.edge_features),
           rows_by_depth};
+}
+
+program::PartitionGraph take_field_graph(const ModelSpec& spec, ReceptiveField& field) {
+  LocalGraph& graph = field.graph;
+  program::RowsByDepth rows_by_depth;
+  for (const ReceptiveField::Level& level : field.levels) {
+    rows_by_depth.push_back(
+        {{{0, level.owned_count}, {graph.owned_count, graph.owned_count + level.halo_count}}});
+  }
+  // The executor has no limit for such depths.
+  rows_by_depth.resize(std::min<size_t>(rows_by_depth.size(), program::kUnlimitedDepth));
+  return {graph.halo_count,
+          std::move(graph.input_node_ids),
+          std::move(field.edges),
+          uses_edge_features(spec) ? spec.edge_feature_count : 0,
+          std::move(graph.edge_features),
+          std::move(rows_by_depth)};
 }
 
 template <typename Exchange>
@@ -56,6 +69,14 @@ void sum_instances(const program::Value& value, std::span<const MatrixView> rows
 
 }  // namespace
 
+void select_edge_weights(const ModelSpec& spec, LocalGraph& graph) {
+  if (!uses_edge_weights(spec)) {
+    graph.edge_weights = LargeVector<float>();
+  } else if (graph.edge_weights.empty()) {
+    graph.edge_weights.assign(graph.edge_sources.size(), 1);  // See Preparation::has_unit_weights.
+  }
+}
+
 ProgramRunner::ProgramRunner(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange,
                              ThreadPool& pool, const program::RowsByDepth& rows_by_depth)
     : spec_(spec),
@@ -82,6 +103,18 @@ ProgramRunner::ProgramRunner(const ModelSpec& spec, LocalGraph& graph, StaticExc
                                ? sum_global_value(value, rows, exchange)
                                : exchange_.exchange_static_rows(value, rows[0], exchange);
                          });
+}
+
+ProgramRunner::ProgramRunner(const ProgramRunner& partition_runner, ReceptiveField& field)
+    : spec_(partition_runner.spec_),
+      program_(partition_runner.program_),
+      layouts_(partition_runner.layouts_),
+      owns_first_node_(partition_runner.owns_first_node_),
+      scheduler_(spec_, field.graph.owned_count, partition_runner.scheduler_.get_pool()),
+      exchange_(field, scheduler_),
+      executor_(program_, take_field_graph(spec_, field), /*has_training=*/true, scheduler_.get_pool()),
+      inputs_(partition_runner.inputs_) {
+  executor_.copy_setup(partition_runner.executor_, field.graph.partition_rows);
 }
 
 void ProgramRunner::add_instance() {

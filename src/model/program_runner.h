@@ -11,6 +11,9 @@
 
 namespace halograph {
 
+// Leaves the weights that the program reads in graph.edge_weights.
+void select_edge_weights(const ModelSpec& spec, LocalGraph& graph);
+
 class ProgramRunner {
  public:
   // Replaces the targets' rows of the scores with the gradient of the built-in loss.
@@ -21,6 +24,10 @@ class ProgramRunner {
   // outputs only for the rows of depth 0, and no cached rows.
   ProgramRunner(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange, ThreadPool& pool,
                 const program::RowsByDepth& rows_by_depth = {});
+
+  // Runs training passes on a receptive field within the graph of `partition_runner`, whose inputs and set-up
+  // it copies. Takes the edges of `field`. Only the targets have outputs.
+  ProgramRunner(const ProgramRunner& partition_runner, ReceptiveField& field);
 
   // See Executor::add_instance.
   void add_instance();

@@ -73,8 +73,9 @@ SubgraphFeatures::SubgraphFeatures(const PlanInputs& inputs, Matrix features, St
 void SubgraphFeatures::prepare_lists(const RowLists& lists, uint32_t part_count, Precision precision,
                                      ThreadPool& pool, WorkspacePool& workspaces) {
   ListInputs& inputs = list_inputs_[&lists];
+  inputs.is_of_field = !lists.partition_rows.empty() || lists.rows.empty();
   if (sparse_rows_ && !inputs.sparse_rows) {
-    inputs.sparse_rows = select_rows(*sparse_rows_, lists.rows);
+    inputs.sparse_rows = select_rows(*sparse_rows_, lists.get_partition_rows());
   }
   const uint32_t column_count = get_part(0).column_count;
   if (sparse_rows_ || precision == Precision::kFloat32 || !inputs.codes.empty() ||
@@ -93,10 +94,15 @@ void SubgraphFeatures::prepare_lists(const RowLists& lists, uint32_t part_count,
   inputs.codes = std::move(codes);
 }
 
+void SubgraphFeatures::release_field_lists() {
+  std::erase_if(list_inputs_, [](const auto& entry) { return entry.second.is_of_field; });
+  code_memory_.clear();
+}
+
 LinearInput SubgraphFeatures::select_input(const RowLists& lists, size_t list) const {
   const ListInputs& inputs = list_inputs_.at(&lists);
   return {.parts = {{{get_part(0).get_row(0)}, {get_part(1).get_row(0)}}},
-          .feature_rows = lists.rows.data() + lists.offsets[list],
+          .feature_rows = lists.get_partition_rows().data() + lists.offsets[list],
           .codes = inputs.codes.empty() ? FeatureCodes() : inputs.codes[list],
           .sparse_features = inputs.sparse_rows ? &*inputs.sparse_rows : nullptr,
           .first_sparse_row = lists.offsets[list]};

@@ -21,6 +21,8 @@ class SubgraphFeatures {
   // Precedes select_input for these lists, which must outlive this object. `part_count` is the first map's.
   void prepare_lists(const RowLists& lists, uint32_t part_count, Precision precision, ThreadPool& pool,
                      WorkspacePool& workspaces);
+  // Frees what prepare_lists has made for the lists of a ReceptiveField. No other list has codes then.
+  void release_field_lists();
   LinearInput select_input(const RowLists& lists, size_t list) const;
 
   // With a row per row of the LocalGraph. A sparse aggregate has this form only for the whitened optimizer.
@@ -30,6 +32,7 @@ class SubgraphFeatures {
   struct ListInputs {
     std::vector<FeatureCodes> codes;       // by list, once a pass has needed them
     std::optional<CsrMatrix> sparse_rows;  // of all lists
+    bool is_of_field = false;
   };
 
   std::array<Matrix, 2> parts_;           // as in LinearInput

@@ -8,11 +8,13 @@
 #include "common/exchange_scheme.h"
 #include "kernels/rows.h"
 #include "model/architecture.h"
+#include "model/batch_spec.h"
 #include "model/input_sampler.h"
 #include "model/node_evaluation.h"
 #include "model/pair_decoder.h"
 #include "model/partition_features.h"
 #include "model/row_plan.h"
+#include "model/subgraph_batch.h"
 #include "model/subgraph_pass.h"
 
 namespace halograph {
@@ -104,6 +106,11 @@ class SubgraphModel final : public Model {
 
   double compute_gradient(std::span<const float> weights, Step step, const Boundary& boundary,
                           std::span<float> gradient, std::span<float> statistics) override {
+    std::optional<BatchScope> batch;
+    if (batches_) {
+      ReceptiveField field = batches_->selector.select_batch(step, loss_.get(), decoder_.get(), boundary);
+      batch.emplace(*network_, *batches_, std::move(field), !statistics.empty(), *boundary.batch_exchange);
+    }
     const PassOptions options = {step, select_precision(spec_), statistics};
     SubgraphPass pass(*network_, weights, boundary, options);
     const double loss =
@@ -157,19 +164,31 @@ class SubgraphModel final : public Model {
     if (!config.edge_weights) {
       in_edges.weights = LargeVector<float>();
     }
-    const AggregationMatrix matrix = get_architecture(spec_).make_matrix(
+    AggregationMatrix matrix = get_architecture(spec_).make_matrix(
         std::move(in_edges), {graph.halo_count, means.get_source_scales(), exchange});
     std::array<double, 3> totals = {1.0 * graph.owned_count, 1.0 * graph.halo_count,
                                     static_cast<double>(means.get_halo_rows().size())};
     exchange.sum_over_partitions(totals);
     const auto [owned_count, halo_count, mean_count] = totals;
-    // A job without steps, such as that of `predict`, has only its final evaluation.
-    const bool has_training = config.steps != 0;
-    network_.emplace(PlanInputs{spec_, graph, matrix, means.get_terms(), means.get_halo_rows(),
-                                should_compute_halo_rows(spec_, owned_count, halo_count), halo_count > 0,
-                                mean_count > 0, has_training, has_training && may_use_stale_boundary(config),
-                                may_share_outputs(spec_), uses_messages(spec_, /*is_training=*/true)},
-                     std::move(features), exchange, pool);
+    // A job without steps, such as that of `predict`, has only its final evaluation. A batch has its own
+    // plan.
+    const bool has_training = config.steps != 0 && !uses_batches(spec_);
+    const PlanInputs inputs = {spec_,
+                               graph,
+                               matrix,
+                               means.get_terms(),
+                               means.get_halo_rows(),
+                               should_compute_halo_rows(spec_, owned_count, halo_count),
+                               halo_count > 0,
+                               mean_count > 0,
+                               has_training,
+                               has_training && may_use_stale_boundary(config),
+                               may_share_outputs(spec_),
+                               uses_messages(spec_, /*is_training=*/true)};
+    network_.emplace(inputs, std::move(features), exchange, pool);
+    if (uses_batches(spec_)) {
+      batches_.emplace(inputs, std::move(matrix));
+    }
   }
 
   // Its training rows are those of a pass's outputs, and then any copies of other partitions' nodes.
@@ -232,7 +251,7 @@ class SubgraphModel final : public Model {
     network_->pool.run_tasks(lists.get_list_count(), [&](size_t list, int /*thread_index*/) {
       if (lists.counts[list] > 0) {
         copy_rows(decoder_->get_embedding_gradients(), pass.get_outputs(list),
-                  {.source_rows = &lists.rows[lists.offsets[list]]});
+                  {.source_rows = &lists.get_partition_rows()[lists.offsets[list]]});
       }
     });
     return loss;
@@ -242,7 +261,7 @@ class SubgraphModel final : public Model {
     const RowLists& lists = pass.get_output_rows();
     pass.run_forward_pass([&](size_t list, const MatrixView& embeddings, Arena& /*scratch*/) {
       copy_rows(embeddings, decoder_->get_embeddings(),
-                {.destination_rows = &lists.rows[lists.offsets[list]]});
+                {.destination_rows = &lists.get_partition_rows()[lists.offsets[list]]});
     });
   }
 
@@ -252,6 +271,7 @@ class SubgraphModel final : public Model {
   RowMasks loss_masks_;
   std::vector<float> target_statistics_;
   std::optional<SubgraphNetwork> network_;
+  std::optional<SubgraphBatches> batches_;
   // One of the two is null.
   std::unique_ptr<PairDecoder> decoder_;
   std::unique_ptr<Loss> loss_;

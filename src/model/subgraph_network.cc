@@ -57,12 +57,12 @@ SubgraphNetwork::SubgraphNetwork(const PlanInputs& inputs, Matrix feature_rows, 
   }
   saved_slots.resize(layers.size() - 1);
   active_masks.resize(layers.size() - 1);
-  if (!inputs.has_fresh_training) {
+  if (spec.config.steps == 0) {
     return;
   }
   gradient_sums.resize(sum_count);
-  if (is_whitened(spec.config)) {
-    sampler.emplace(spec, *plans.subgraphs.rows, *plans.fresh_training->outputs, features);
+  if (is_whitened(spec.config) && plans.fresh_training) {
+    sampler.emplace(spec, plans, features);
   }
   if (spec.recomputes_activations) {
     recomputation = make_recomputation_schedule(spec);

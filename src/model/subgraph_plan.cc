@@ -144,8 +144,10 @@ class PlanBuilder {
       plans.stale_training = make_plan(rows, inputs_.has_any_halo ? PointKind::kCached : PointKind::kFresh,
                                        /*is_training=*/true);
     }
-    rows.back() = subgraphs_.rows;
-    plans.inference = make_plan(rows, PointKind::kFresh, /*is_training=*/false);
+    if (inputs_.field_levels.empty()) {
+      rows.back() = subgraphs_.rows;
+      plans.inference = make_plan(rows, PointKind::kFresh, /*is_training=*/false);
+    }
     plans.subgraphs = std::move(subgraphs_);
     return plans;
   }

@@ -15,6 +15,7 @@
 #include "model/edges.h"
 #include "model/local_graph.h"
 #include "model/model_spec.h"
+#include "model/receptive_field.h"
 #include "model/row_slots.h"
 #include "model/shared_outputs.h"
 #include "model/subgraph_sums.h"
@@ -105,6 +106,9 @@ struct PlanInputs {
   bool has_stale_training = false;
   bool may_share_outputs = false;
   bool has_messages = false;  // whether the output layer of fresh training is a MessageLayer
+  // Unless it is empty, `graph` is a ReceptiveField with these levels, and gets only a plan of fresh
+  // training.
+  std::span<const ReceptiveField::Level> field_levels = {};
 };
 
 // A collective call. The result depends on the inputs alone, and not on the threads or the processor.

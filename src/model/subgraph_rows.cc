@@ -105,6 +105,12 @@ ReachedRows find_reached_rows(const PlanInputs& inputs, StaticExchange& exchange
     return reached;
   }
   RowDepths& depths = reached.depths;
+  if (!inputs.field_levels.empty()) {
+    for (size_t distance = inputs.field_levels.size(); distance-- > 0;) {
+      std::fill_n(depths.begin(), inputs.field_levels[distance].owned_count, layer_count - distance);
+    }
+    return reached;
+  }
   for (LocalRowId row = 0; row < graph.owned_count; ++row) {
     depths[row] = graph.targets.splits[row] == Split::kTrain ? layer_count : 0;
   }
@@ -181,6 +187,9 @@ void append_row_list(const LocalGraph& graph, std::span<const LocalRowId> rows, 
   for (size_t index = 0; index < pad_row_count(count); ++index) {
     lists.rows.push_back(rows[std::min(index, rows.size() - 1)]);
     lists.nodes.push_back(graph.input_node_ids[lists.rows.back()]);
+    if (!graph.partition_rows.empty()) {
+      lists.partition_rows.push_back(graph.partition_rows[lists.rows.back()]);
+    }
   }
   lists.counts.push_back(count);
   lists.offsets.push_back(lists.rows.size());

@@ -5,17 +5,21 @@
 
 namespace halograph {
 
-SubgraphSampler::SubgraphSampler(const ModelSpec& spec, const RowLists& subgraphs,
-                                 const RowLists& training_rows, const SubgraphFeatures& features)
+SubgraphSampler::SubgraphSampler(const ModelSpec& spec, const SubgraphPlans& plans,
+                                 const SubgraphFeatures& features)
     : layout_(spec), features_(features), samples_(spec.config.layers) {
+  const NetworkPlan& plan = plans.fresh_training.value();
   for (size_t layer_index = 0; layer_index < samples_.size(); ++layer_index) {
     Sample& sample = samples_[layer_index];
-    const RowLists& lists = layer_index + 1 == samples_.size() ? training_rows : subgraphs;
+    const size_t layer = layer_index + (spec.config.input_projection ? 1 : 0);
+    const RowLists& lists = layer > 0             ? *plan.points[layer - 1]->destinations
+                            : plan.points.empty() ? *plan.outputs
+                                                  : *plans.subgraphs.rows;
     for (size_t list = 0; list < lists.get_list_count(); ++list) {
       for (uint32_t index = 0; index < lists.counts[list]; ++index) {
         if (is_node_sampled(spec, layer_index, lists.nodes[lists.offsets[list] + index])) {
           sample.list_indices.push_back(index);
-          sample.rows.push_back(lists.rows[lists.offsets[list] + index]);
+          sample.rows.push_back(lists.get_partition_rows()[lists.offsets[list] + index]);
         }
       }
       sample.offsets.push_back(sample.rows.size());

@@ -12,9 +12,8 @@ namespace halograph {
 
 class SubgraphSampler {
  public:
-  // `subgraphs` has all owned rows, and `training_rows` the prefixes that train. `features` must outlive it.
-  SubgraphSampler(const ModelSpec& spec, const RowLists& subgraphs, const RowLists& training_rows,
-                  const SubgraphFeatures& features);
+  // Samples the owned rows that each layer computes in plans.fresh_training. `features` must outlive it.
+  SubgraphSampler(const ModelSpec& spec, const SubgraphPlans& plans, const SubgraphFeatures& features);
 
   // Precedes a pass whose statistics have this size.
   void start_pass(size_t statistic_count);

@@ -525,6 +525,20 @@ void Executor::add_instance() {
   }
 }
 
+void Executor::copy_setup(const Executor& source, std::span<const LocalRowId> source_rows) {
+  instances_.front().global_values = source.instances_.front().global_values;
+  const Schedule& setup = program_.setup_schedule;
+  for (const ValueId id : setup.outputs) {
+    if (const Domain domain = program_.graph[id].domain; domain != Domain::kGlobal && !source_rows.empty()) {
+      run_row_ranges({0, (domain == Domain::kLocal ? halo_rows_ : owned_rows_).end}, pool_,
+                     [&](RowRange rows) {
+                       copy_rows(source.get_rows(setup, id), get_rows(setup, id).get_rows(rows),
+                                 {.source_rows = source_rows.data() + rows.begin});
+                     });
+    }
+  }
+}
+
 RowRange Executor::select_rows(bool is_halo, Depth depth) const {
   if (std::cmp_less(depth, rows_by_depth_.size())) {
     return rows_by_depth_[depth][is_halo ? 1 : 0];

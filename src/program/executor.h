@@ -45,6 +45,9 @@ class Executor {
   // collectives. The first one runs the set-up, whose results a later one copies.
   void add_instance();
 
+  // Replaces the set-up with that of `source`, in which row i of this graph is source_rows[i].
+  void copy_setup(const Executor& source, std::span<const LocalRowId> source_rows);
+
   // Runs on as many instances as there are seeds. The passes, unlike the set-up, compute only the rows that
   // the targets need; see row_depths.h.
   void run_schedule(const Schedule& schedule, std::span<const uint64_t> dropout_seeds,

@@ -7,6 +7,7 @@
 #include "dataset/partition/load_model.h"
 #include "dataset/partition/partition_map.h"
 #include "model/architecture.h"
+#include "model/batch_spec.h"
 
 namespace halograph {
 namespace {
@@ -41,10 +42,14 @@ int64_t choose_automatic_blocks(const DatasetInfo& dataset, const JobConfig& con
     return 0;
   }
   const auto owned_load = static_cast<double>(compute_owned_load(dataset.node_count, dataset.edge_count));
+  // The other loads are those of an epoch, which has the blocks' fixed load in each of its steps.
+  const auto batch_count = static_cast<double>(
+      count_batches({.config = config, .train_count = dataset.train_count, .series = dataset.series}));
   std::optional<double> worker_halo_load;
   for (const auto [blocks_per_worker, max_added_load_share] : kBlockOptions) {
     const uint32_t block_count = blocks_per_worker * worker_count;
-    const double added_load = compute_fixed_load(block_count) - compute_fixed_load(worker_count);
+    const double added_load =
+        batch_count * (compute_fixed_load(block_count) - compute_fixed_load(worker_count));
     // Every block of a pair task reads all negative candidates.
     if (block_count > kMaxBlockCount || (dataset.pair_count > 0 && blocks_per_worker > 2) ||
         dataset.node_count / block_count < kMinBlockNodesPerThread * config.threads ||

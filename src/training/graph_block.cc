@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "exchange/static_exchange.h"
+#include "model/batch_spec.h"
 #include "model/pair_spec.h"
 #include "training/node_results.h"
 
@@ -79,7 +80,8 @@ uint64_t GraphBlock::estimate_round_bytes() const {
   if (uses_stale_rows(config, collective_->get_block_count())) {
     return channel_values * config.wire_bits / 8 * count_cached_points() / get_phase_count(config);
   }
-  return model_->count_round_values().value_or(channel_values) * get_typical_fresh_bits(config) / 8;
+  return model_->count_round_values().value_or(channel_values / count_batches(spec_)) *
+         get_typical_fresh_bits(config) / 8;
 }
 
 void GraphBlock::create_caches() {
@@ -143,7 +145,8 @@ PassOutputs GraphBlock::compute_gradient(const PassInputs& inputs, std::span<flo
   if (stale_exchange_) {
     stale_exchange_->start_pass(inputs.step, trace);
   }
-  const Boundary boundary = {*fresh_exchange_, stale_exchange_.get(), inputs.denoises_rows};
+  auto batch_exchange = BlockStaticExchange::make_step_exchange(layout_, *collective_, pool_);
+  const Boundary boundary = {*fresh_exchange_, stale_exchange_.get(), inputs.denoises_rows, &batch_exchange};
   const double loss = model_->compute_gradient(inputs.weights, inputs.step, boundary, gradient, statistics);
   const CorrectedCoding& coding = fresh_exchange_->get_coding();
   is_corrected_pass_ = correction && coding.get_round_count() > 0;

@@ -6,6 +6,7 @@
 #include "exchange/static_exchange.h"
 #include "model/activation_schedule.h"
 #include "model/architecture.h"
+#include "model/batch_spec.h"
 #include "model/metric_sums.h"
 #include "model/optimizer.h"
 #include "model/roc_auc.h"
@@ -287,12 +288,31 @@ double estimate_node_embedding_bytes(const JobShape& job) {
          (config.steps != 0 ? 4 * job.owned_rows * static_cast<double>(config.node_embeddings) : 0);
 }
 
+// What batches add to the memory of a step over the whole partition, which stands for their own pass. The
+// finder keeps the edges. A hub can make a receptive field the whole partition, which is then planned beside
+// the buffers of the previous pass, and a program runs it beside its buffers for evaluations.
+double estimate_batch_bytes(const JobShape& job) {
+  constexpr double kBytesPerRow = 24;
+  if (!uses_batches(job.spec)) {
+    return 0;
+  }
+  const double list_bytes = get_edge_list_bytes(job) + kBytesPerRow * job.rows;
+  if (!job.is_upper_bound) {
+    return list_bytes;
+  }
+  // A field, the edges of one point or of one direction, and their transpose.
+  constexpr double kListCount = 4;
+  const program::MemoryCost& cost = job.model.memory_cost;
+  return kListCount * list_bytes + cost.fixed_bytes + cost.compute_capped_bytes(job.rows, job.edges) +
+         cost.bytes_per_edge * job.edges + cost.bytes_per_row * job.rows;
+}
+
 }  // namespace
 
 double estimate_memory_bytes(const JobShape& job) {
   if (job.spec.program) {
     return estimate_permanent_bytes(job) + estimate_program_bytes(job) + estimate_window_memory_bytes(job) +
-           estimate_node_embedding_bytes(job);
+           estimate_node_embedding_bytes(job) + estimate_batch_bytes(job);
   }
   const auto estimate_step_bytes = [&](PassKind kind) {
     return estimate_training_layer_bytes(job, kind) + estimate_exchange_bytes(job, kind);
@@ -301,7 +321,7 @@ double estimate_memory_bytes(const JobShape& job) {
       job.spec.config.steps != 0
           ? std::max(estimate_step_bytes(PassKind::kFreshStep), estimate_step_bytes(get_last_step_kind(job)))
           : 0;
-  return estimate_permanent_bytes(job) +
+  return estimate_permanent_bytes(job) + estimate_batch_bytes(job) +
          std::max({estimate_setup_bytes(job), training_bytes, estimate_final_pass_bytes(job)});
 }
 

@@ -56,7 +56,7 @@ PairEstimate estimate_pair_costs(const ModelSpec& spec, const PartitionSize& par
   // The embeddings and their gradients, the frames of a round in both directions, and a batch.
   const double row_count =
       (spec.config.steps != 0 ? 2 : 1) * (static_cast<double>(partition.node_count) + endpoint_count) +
-      2 * sent_count + 2.0 * PairDecoder::kBatchPairsPerThread * static_cast<double>(spec.config.threads);
+      2 * sent_count + 2.0 * PairDecoder::kGroupPairsPerThread * static_cast<double>(spec.config.threads);
   const double weight_count =
       has_mlp_decoder(spec)
           ? width * (3 * width + count_decoder_features(spec) + pad_column_count(spec.output_count))

@@ -10,6 +10,7 @@
 #include "kernels/instruction_set.h"
 #include "model/activation_schedule.h"
 #include "model/architecture.h"
+#include "model/batch_spec.h"
 #include "model/optimizer.h"
 #include "model/subgraph_network.h"
 #include "model/tile_scheduler.h"
@@ -429,7 +430,9 @@ ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize
       .core_seconds_per_step = estimate_core_seconds(job) + estimate_pair_seconds(pairs),
       .training_core_seconds =
           spec.pairs ? estimate_pair_seconds(pairs) : estimate_training_node_seconds(job),
-      .multiply_adds_per_step = count_step_multiply_adds(job) + pairs.multiply_adds_per_step,
+      // A batch has at least its share.
+      .multiply_adds_per_step = (count_step_multiply_adds(job) + pairs.multiply_adds_per_step) /
+                                static_cast<double>(count_batches(spec)),
       .multiply_adds_per_evaluation = count_evaluation_multiply_adds(job)};
 }
 

@@ -11,6 +11,10 @@ namespace {
 
 // The average of an approximate job spans this many steps (journal/default-modes.md).
 constexpr double kApproximateAveragingStepCount = 4;
+// The noise of batches does not fade, so their average spans this share of the steps (journal/batches.md).
+constexpr double kBatchAveragedStepShare = 1.0 / 12;
+
+bool has_row_batches(const JobConfig& config) { return config.batch_size > 0 && config.window == 0; }
 
 // Leaves `output` unchanged if `field` is empty.
 void load_optional_array(const google::protobuf::RepeatedField<float>& field, std::string_view name,
@@ -31,8 +35,8 @@ bool averages_approximate_weights(const JobConfig& config) {
   const ExchangeScheme scheme = select_exchange_scheme(config);
   const bool is_rounded =
       (config.precision == "mixed" || config.precision == "int16") && config.staleness >= kMinStaleBound;
-  return !is_whitened(config) &&
-         (scheme == ExchangeScheme::kCorrected || (scheme == ExchangeScheme::kExact && is_rounded));
+  return !is_whitened(config) && (has_row_batches(config) || scheme == ExchangeScheme::kCorrected ||
+                                  (scheme == ExchangeScheme::kExact && is_rounded));
 }
 
 // The average step has the mean age of the cached rows, which is (S + 1) / 2.
@@ -45,6 +49,7 @@ WeightUpdater::WeightUpdater(const ModelSpec& spec, const Optimizer& optimizer,
       model_weights_(parameters_.weights) {
   if (averages_approximate_weights(spec.config)) {
     traits_.averaging_rate = 1 / kApproximateAveragingStepCount;
+    traits_.min_averaged_step_share = has_row_batches(spec.config) ? kBatchAveragedStepShare : 0;
     unaveraged_step_count_ = std::max<Step>(spec.config.synchronous_steps, 0);
   }
   load_optional_array(state.training_weights(), "training_weights", model_weights_.size(),

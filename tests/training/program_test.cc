@@ -16,6 +16,7 @@
 #include "tests/support/instruction_sets.h"
 #include "tests/training/training_job.h"
 #include "training/model_state.h"
+#include "training/node_embedding_table.h"
 
 namespace halograph {
 namespace {
@@ -25,7 +26,8 @@ using nlohmann::json;
 // Generates a program whose values stay finite and, apart from the maxima, are smooth in the tensors.
 class ProgramGenerator {
  public:
-  explicit ProgramGenerator(uint32_t seed) : random_(seed), width_(seed % 3 == 0 ? 32 : 6) {}
+  explicit ProgramGenerator(uint32_t seed, bool sums_rows = true)
+      : random_(seed), width_(seed % 3 == 0 ? 32 : 6), sums_rows_(sums_rows) {}
 
   json generate_program(bool reduces_to_sources) && {
     rows_["global"] = {add_tensor(1, width_)};
@@ -105,6 +107,9 @@ class ProgramGenerator {
                               layout);
       }
       case 5: {
+        if (!sums_rows_) {
+          return apply_operator("subtract", {input, choose_recent("global")});
+        }
         const size_t sum = add_value("sum_rows", "global", width_, {input});
         rows_["global"].push_back(apply_operator("multiply", {sum, add_constant(0.001)}));
         return apply_operator("subtract", {input, choose_recent("global")});
@@ -126,6 +131,7 @@ class ProgramGenerator {
 
   std::mt19937 random_;
   size_t width_;
+  bool sums_rows_;
   json tensors_;
   json values_;
   std::map<std::string, std::vector<size_t>> rows_;  // by domain, the values of width_ columns
@@ -172,6 +178,93 @@ TEST(ProgramTest, GradientDoesNotDependOnPartitionsThreadsOrExchangeMode) {
                 testing::Pointwise(testing::FloatNear(1e-3F * magnitude), expected))
         << "seed=" << seed;
   }
+}
+
+MeanGradient compute_mean_gradient(const MemoryGraph& graph, const JobConfig& config,
+                                   uint32_t partition_count) {
+  MeanGradient gradient;
+  const JobOutcome outcome =
+      run_job(graph, config, partition_count, [&](Trainer& trainer, Transport& transport) {
+        if (transport.get_partition() == 0) {
+          gradient.add_state(trainer.get_model_state());
+        }
+      });
+  gradient.add_state(outcome.state);
+  return gradient;
+}
+
+// On the sparser graphs, six hops in both directions reach only a part of the nodes.
+TEST(ProgramTest, BatchGradientsOfAnEpochAverageToTheFullGradient) {
+  for (uint32_t seed = 0; seed < 40; ++seed) {
+    MemoryGraph graph = make_memory_graph(400, /*max_degree=*/1 + seed % 3);
+    graph.edge_feature_count = 2;
+    json program = ProgramGenerator(seed, /*sums_rows=*/false).generate_program(seed % 2 == 0);
+    for (json& value : program["values"]) {
+      if (value[0] == "dropout") {
+        value = {"tanh", value[1], value[2], value[3], json::array()};
+      }
+    }
+    JobConfig config = make_config(program.dump(), 1 + seed % 2);
+    config.learning_rate = kZeroLearningRate;
+    const MeanGradient expected = compute_mean_gradient(graph, config, 1);
+    config.batch_size = 20;
+    config.steps = static_cast<Step>(divide_rounding_up(graph.get_info().train_count, 20));
+    config.recompute_activations = seed % 5 == 0 ? "on" : "off";
+    EXPECT_LT(compute_mean_gradient(graph, config, 3).compute_error(expected), 1e-3) << "seed=" << seed;
+  }
+}
+
+// Of all steps but the last, because the hook precedes each step.
+MeanGradient compute_mean_embedding_gradient(const MemoryGraph& graph, const JobConfig& config,
+                                             uint32_t partition_count) {
+  const auto width = static_cast<size_t>(config.node_embeddings);
+  std::vector moments(config.steps, std::vector<float>(graph.get_node_count() * width));
+  run_job(graph, config, partition_count, [&](Trainer& trainer, Transport& /*transport*/) {
+    const Snapshot snapshot = trainer.take_snapshot();
+    const NodeEmbeddingTable table = decode_node_embeddings(snapshot.node_embeddings.at(0), width);
+    for (size_t index = 0; const float moment : table.arrays[kEmbeddingFirstMoments]) {
+      moments[snapshot.step][table.nodes[index / width] * width + index % width] = moment;
+      ++index;
+    }
+  });
+  MeanGradient gradient;
+  proto::ModelState state;
+  for (const std::vector<float>& step_moments : moments) {
+    state.set_first_moments(Bytes(view_bytes(step_moments)));
+    gradient.add_state(state);
+    state.set_step(state.step() + 1);
+  }
+  return gradient;
+}
+
+TEST(ProgramTest, BatchGradientsOfNodeEmbeddingsAverageToTheFullGradient) {
+  const MemoryGraph graph = make_memory_graph(400, /*max_degree=*/2);
+  JobConfig config = {
+      .model = "gcn", .hidden = 8, .steps = 2, .learning_rate = kZeroLearningRate, .staleness = 0};
+  config.node_embeddings = 3;
+  const MeanGradient expected = compute_mean_embedding_gradient(graph, config, 1);
+  config.batch_size = 20;
+  config.steps = static_cast<Step>(divide_rounding_up(graph.get_info().train_count, 20)) + 1;
+  EXPECT_LT(compute_mean_embedding_gradient(graph, config, 3).compute_error(expected), 1e-3);
+}
+
+TEST(ProgramTest, BatchesRefuseASumOverAllRows) {
+  const json values = {
+      {"features", "node", MemoryGraph::kFeatureCount, json::array(), json::array()},
+      {"tensor", "global", MemoryGraph::kClassCount * MemoryGraph::kFeatureCount, json::array(), {0}},
+      {"linear", "node", MemoryGraph::kClassCount, {0, 1}, json::array()},
+      {"sum_rows", "global", MemoryGraph::kClassCount, {2}, json::array()},
+      {"subtract", "node", MemoryGraph::kClassCount, {2, 3}, json::array()}};
+  const json tensor = {{"key", "weight"},
+                       {"shape", {MemoryGraph::kClassCount, MemoryGraph::kFeatureCount}},
+                       {"trainable", true}};
+  const json outputs = {{"scores", 4}};
+  const json program = {{"version", 1},     {"class", "Centered"}, {"tensors", json::array({tensor})},
+                        {"values", values}, {"training", outputs}, {"evaluation", outputs}};
+  JobConfig config = make_config(program.dump(), 1);
+  config.batch_size = 5;
+  EXPECT_THAT([&] { validate_model_spec(make_model_spec(config, make_graph(40).get_info())); },
+              throws_error(ErrorCode::kInvalidArgument, "sums over all nodes"));
 }
 
 TEST(ProgramTest, WeightsAndMetricsHaveTheSameBitsWithEveryThreadCount) {

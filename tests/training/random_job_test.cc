@@ -3,8 +3,11 @@
 
 #include <cmath>
 #include <random>
+#include <set>
 
 #include "dataset/partition/load_model.h"
+#include "model/batch_sampler.h"
+#include "model/batch_spec.h"
 #include "tests/support/error_matchers.h"
 #include "tests/training/training_job.h"
 #include "training/block_store.h"
@@ -14,8 +17,6 @@ namespace halograph {
 namespace {
 
 constexpr uint32_t kSparseFeatureCount = 130;
-// Its updates underflow. Any other update of a zero bias would change the ReLU's derivative in rows of zeros.
-constexpr double kZeroLearningRate = 1e-60;
 
 struct RandomJob {
   MemoryGraph graph;
@@ -24,10 +25,12 @@ struct RandomJob {
   Task task = Task::kMulticlass;
   bool has_sparse_features = false;
   float edge_weight_scale = 1;
+  std::set<InputPairId> training_pairs;  // Unless it is empty, no other pair trains.
 
   DatasetInfo get_info() const {
     DatasetInfo info = graph.get_info();
     info.task = task;
+    info.train_count = training_pairs.empty() ? info.train_count : training_pairs.size();
     info.feature_count = has_sparse_features ? kSparseFeatureCount : info.feature_count;
     return info;
   }
@@ -45,6 +48,10 @@ struct RandomJob {
         weight =
             edge_weight_scale * (is_in_partition_zero(data.input_node_ids[row]) ? std::abs(weight) : weight);
       }
+    }
+    for (size_t pair = 0; pair < data.pairs.sources.size() && !training_pairs.empty(); ++pair) {
+      data.pairs.targets.splits[pair] =
+          training_pairs.contains(data.pairs.input_pair_ids[pair]) ? Split::kTrain : Split::kValidation;
     }
     if (task != Task::kMulticlass) {
       for (const int32_t label : std::exchange(data.targets.classes, {})) {
@@ -110,7 +117,40 @@ class JobGenerator {
     return job;
   }
 
+  // Also draws pair targets and shallow models. Returns the steps of an epoch.
+  Step draw_batches(RandomJob& job) {
+    JobConfig& config = job.config;
+    if (draw_chance(3)) {
+      job.task = Task::kMulticlass;
+      config.negative_edges = 0;
+      config.linear_head = "auto";
+      config.decoder = draw_element({"mlp", "dot"});
+      draw_pairs(job.graph);
+    } else if (config.layers == 2 && !config.layer_norm && !config.residual && draw_chance(2)) {
+      config.layers = 1;
+      config.dropout = 0;
+      config.output_embeddings = false;
+    }
+    job.graph.splits[1] = job.graph.splits[2] = Split::kTrain;
+    const uint64_t train_count = job.get_info().train_count;
+    config.batch_size =
+        static_cast<int64_t>(divide_rounding_up(train_count, draw_element({2U, 3U, 7U, 16U})));
+    config.recompute_activations = draw_element({"off", "off", "on"});
+    return static_cast<Step>(count_batches(make_model_spec(config, job.get_info())));
+  }
+
  private:
+  void draw_pairs(MemoryGraph& graph) {
+    graph.pair_sources.resize(graph.get_node_count());
+    graph.pair_sources[3] = {0, 1, 2};
+    for (std::vector<GlobalNodeId>& sources : graph.pair_sources) {
+      for (uint32_t count = draw_element({0U, 0U, 1U, 3U}); count > 0; --count) {
+        sources.push_back(random_() % graph.get_node_count());
+      }
+      std::ranges::sort(sources);
+    }
+  }
+
   void draw_edge_values(RandomJob& job) {
     const std::string& model = job.config.model;
     job.graph.edge_feature_count = model == "gine" || draw_chance(2) ? 2 : 0;
@@ -177,6 +217,9 @@ class WorkerGroup {
           snapshot = trainer->take_snapshot();
         }
         trainer->run_step({});
+        if (partition == 0) {
+          mean_gradient_.add_state(trainer->get_model_state());
+        }
       }
       outcome.results[partition].ParseFromString(trainer->compute_results()[0]);
       if (partition == 0) {
@@ -185,6 +228,9 @@ class WorkerGroup {
     });
     return outcome;
   }
+
+  // Of a single generation with Adam.
+  const MeanGradient& get_mean_gradient() const { return mean_gradient_; }
 
  private:
   struct Worker {
@@ -215,6 +261,7 @@ class WorkerGroup {
   const TrainerOptions options_;
   std::vector<std::unique_ptr<ThreadPool>> pools_{options_.partition_map.partition_count};
   std::vector<Worker> workers_;
+  MeanGradient mean_gradient_;
 };
 
 JobOutcome run_on_one_partition(const RandomJob& job) {
@@ -355,6 +402,79 @@ TEST_P(RandomJobTest, RecoveryAfterTheFinalEvaluationIsBitIdentical) {
     config.evaluation_interval = 5;
     const Step snapshot_step = generator.draw_element({2, 4, 5, 9});
     expect_identical_recovery(job, snapshot_step, generator.draw_element({0, 1}));
+  });
+}
+
+TEST_P(RandomJobTest, BatchGradientsOfEachEpochAverageToTheFullGradient) {
+  check_jobs([](RandomJob& job, JobGenerator& generator) {
+    JobConfig& config = job.config;
+    config.steps = generator.draw_batches(job) * generator.draw_element({1, 2});
+    config.dropout = 0;
+    config.learning_rate = kZeroLearningRate;
+    config.class_weights = job.task != Task::kRegression && generator.draw_chance(2) ? "balanced" : "";
+    WorkerGroup workers(job, job.map);
+    const JobOutcome outcome = workers.run_generation();
+    config.batch_size = 0;
+    config.steps = 1;
+    WorkerGroup reference(job, job.graph.make_partition_map(1));
+    const JobOutcome expected = reference.run_generation();
+    EXPECT_LT(workers.get_mean_gradient().compute_error(reference.get_mean_gradient()), 1e-3);
+    const std::vector<double> losses = outcome.get_losses();
+    EXPECT_NEAR(std::reduce(losses.begin(), losses.end()) / losses.size() / expected.get_losses()[0], 1,
+                1e-4);
+    EXPECT_NEAR(outcome.state.final_metrics().at("train_loss") / expected.get_losses()[0], 1, 1e-4);
+  });
+}
+
+// Leaves only the rows of the first step's batch in the training split.
+void restrict_to_first_batch(RandomJob& job) {
+  const ModelSpec spec = make_model_spec(job.config, job.get_info());
+  const ShardData data = job.read_partition(job.graph.make_partition_map(1), 0);
+  const LocalGraph graph = {
+      .targets = data.targets, .pairs = {data.pairs}, .training_ranks = {{0, spec.train_count}}};
+  if (!spec.pairs) {
+    std::ranges::fill(job.graph.splits, Split::kValidation);
+  }
+  for (const uint32_t row : BatchSampler(spec, graph).select_rows(0)) {
+    if (spec.pairs) {
+      job.training_pairs.insert(data.pairs.input_pair_ids[row]);
+    } else {
+      job.graph.splits[row] = Split::kTrain;
+    }
+  }
+}
+
+// Dropout masks and drawn negative pairs differ between steps, so the preceding test has neither.
+TEST_P(RandomJobTest, BatchHasTheGradientOfAJobThatTrainsOnlyItsRows) {
+  check_jobs([](RandomJob& job, JobGenerator& generator) {
+    JobConfig& config = job.config;
+    generator.draw_batches(job);
+    config.negative_edges = job.graph.pair_sources.empty() ? config.negative_edges : 2;
+    config.steps = 1;
+    config.learning_rate = kZeroLearningRate;
+    WorkerGroup workers(job, job.map);
+    const double loss = workers.run_generation().get_losses()[0];
+    restrict_to_first_batch(job);
+    ASSERT_FALSE(uses_batches(make_model_spec(config, job.get_info())));
+    WorkerGroup reference(job, job.graph.make_partition_map(1));
+    const double expected_loss = reference.run_generation().get_losses()[0];
+    EXPECT_LT(workers.get_mean_gradient().compute_error(reference.get_mean_gradient(), expected_loss / loss),
+              1e-3);
+  });
+}
+
+TEST_P(RandomJobTest, RecoveryWithinAnEpochIsBitIdentical) {
+  check_jobs([](RandomJob& job, JobGenerator& generator) {
+    JobConfig& config = job.config;
+    generator.draw_batches(job);
+    const bool has_subgraphs = config.model != "gat" && config.model != "gine";
+    const bool is_whitened = has_subgraphs && job.graph.pair_sources.empty() && generator.draw_chance(2);
+    config.optimizer = is_whitened ? "whitened" : "adam";
+    config.steps = 9;
+    config.exchange = generator.draw_element({"exact", "corrected"});
+    config.precision = has_subgraphs ? generator.draw_element({"fp32", "int16", "mixed"}) : "fp32";
+    config.evaluation_interval = 4;
+    expect_identical_recovery(job, generator.draw_element({1, 4, 5}), generator.draw_element({0, 1}));
   });
 }
 

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <functional>
 #include <mutex>
 #include <string>
@@ -51,6 +52,44 @@ inline void roll_back_one_step(Trainer& trainer, Transport& transport) {
   const Snapshot restored = trainer.take_snapshot(/*spare_buffers=*/{Bytes(1000, 'x')});
   EXPECT_TRUE(restored.model_state == snapshot.model_state && restored.cache_states == snapshot.cache_states);
 }
+
+// Its updates underflow. Any other update of a zero bias would change the ReLU's derivative in rows of zeros.
+constexpr double kZeroLearningRate = 1e-60;
+
+// Recovers the mean gradient of a job's steps from Adam's first moments after each of them.
+class MeanGradient {
+ public:
+  void add_state(const proto::ModelState& state) {
+    constexpr double kDecay = 0.9;
+    std::vector<float> moments(state.first_moments().size() / sizeof(float));
+    state.first_moments().copy(reinterpret_cast<char*>(moments.data()), state.first_moments().size());
+    sums_.resize(moments.size());
+    moments_.resize(moments.size());
+    for (size_t index = 0; index < moments.size(); ++index) {
+      sums_[index] += (moments[index] - kDecay * moments_[index]) / (1 - kDecay);
+    }
+    moments_ = std::move(moments);
+    step_count_ = static_cast<double>(state.step());
+  }
+
+  // Relative to the norm of `expected`, after multiplying this gradient by `factor`.
+  double compute_error(const MeanGradient& expected, double factor = 1) const {
+    EXPECT_FALSE(expected.sums_.empty());
+    double squared_error = 0;
+    double squared_norm = 0;
+    for (size_t index = 0; index < expected.sums_.size(); ++index) {
+      const double value = expected.sums_[index] / expected.step_count_;
+      squared_error += std::pow(factor * sums_.at(index) / step_count_ - value, 2);
+      squared_norm += value * value;
+    }
+    return squared_error == 0 ? 0 : std::sqrt(squared_error / squared_norm);
+  }
+
+ private:
+  std::vector<float> moments_;
+  std::vector<double> sums_;
+  double step_count_ = 0;
+};
 
 inline JobOutcome run_job(const MemoryGraph& graph, const JobConfig& config, const PartitionMap& map,
                           const StepHook& before_step = nullptr) {

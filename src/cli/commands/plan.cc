@@ -10,6 +10,7 @@
 #include "cli/arguments/job_flags.h"
 #include "cli/commands.h"
 #include "cli/interruption.h"
+#include "cli/plan/batch_cost.h"
 #include "cli/plan/planned_graph.h"
 #include "cli/plan/step_calibration.h"
 #include "cli/progress_bar.h"
@@ -18,6 +19,7 @@
 #include "exchange/schedule.h"
 #include "model/architecture.h"
 #include "model/automatic_modes.h"
+#include "model/batch_spec.h"
 #include "model/precision.h"
 #include "program/program.h"
 #include "training/job_map.h"
@@ -68,6 +70,10 @@ struct PlannedJob {
   JobLayout layout;
   ModelSpec recomputing_spec = enable_recomputation(spec);
   std::optional<StepCalibration> calibration;
+  // With batches, a step has this share of the estimates' rows, and of their time.
+  FieldSize field;
+  double step_row_share = 1;
+  double step_time_share = 1;
 };
 
 PlannedJob make_planned_job(const JobConfig& config, const PlannedGraph& graph, bool skips_timing) {
@@ -75,8 +81,17 @@ PlannedJob make_planned_job(const JobConfig& config, const PlannedGraph& graph, 
   PlannedJob job{make_model_spec(config, info),
                  make_job_layout(info, graph.blocks, graph.block_exchange_counts)};
   validate_model_spec(job.spec);
+  if (uses_batches(job.spec)) {
+    job.field =
+        graph.dataset ? measure_field_size(job.spec, *graph.dataset) : assume_field_size(job.spec, info);
+    job.step_row_share = compute_field_share(job.field, info);
+    job.step_time_share = job.step_row_share * get_relative_row_time(job.spec);
+  }
   if (!skips_timing) {
     ModelSpec sample_spec = job.spec;
+    if (uses_batches(job.spec)) {
+      sample_spec.config.batch_size = static_cast<int64_t>(info.train_count);
+    }
     if (is_captured(config)) {
       sample_spec.config.program = program::remove_value_checks(config.program);
     }
@@ -91,7 +106,8 @@ double estimate_compute_seconds(const PlannedJob& job, const ResourceEstimate& e
   const auto byte_count =
       static_cast<double>(estimate.boundary_bytes_per_step + estimate.all_reduce_bytes_per_step);
   const double speedup = std::max(1.0, kParallelEfficiency * static_cast<double>(job.spec.config.threads));
-  return (block_count * calibration.fixed_seconds + calibration.scale * estimate.core_seconds_per_step +
+  return (block_count * calibration.fixed_seconds +
+          job.step_time_share * calibration.scale * estimate.core_seconds_per_step +
           kNetworkCoreSecondsPerByte * byte_count) /
          speedup;
 }
@@ -103,8 +119,11 @@ std::vector<ResourceEstimate> estimate_partitions(const ModelSpec& spec, const P
 }
 
 Json describe_partition(const PlanOptions& options, const PlannedJob& job, const PlannedGraph& graph,
-                        PartitionId partition, const ResourceEstimate& estimate,
+                        PartitionId partition, ResourceEstimate estimate,
                         const ResourceEstimate& recomputing_estimate) {
+  for (uint64_t* byte_count : {&estimate.boundary_bytes_per_step, &estimate.boundary_bytes_per_fresh_step}) {
+    *byte_count = static_cast<uint64_t>(job.step_row_share * static_cast<double>(*byte_count));
+  }
   const PartitionSize& size = graph.partitions[partition];
   const auto block_count = std::ranges::count(graph.block_partitions, partition);
   const double compute_seconds = estimate_compute_seconds(job, estimate, static_cast<double>(block_count));
@@ -167,6 +186,17 @@ std::string_view predict_exchange(const PlannedJob& job) {
   return format_exchange_scheme(is_exact ? ExchangeScheme::kExact : scheme);
 }
 
+Json describe_batches(const PlannedJob& job) {
+  std::vector<uint64_t> node_counts;
+  std::ranges::transform(job.field, std::back_inserter(node_counts), &FieldLevel::node_count);
+  const uint64_t batch_count = count_batches(job.spec);
+  return {{"steps_per_epoch", batch_count},
+          {"rows_per_batch", count_batch_rows(job.spec)},
+          {"nodes_by_hop", node_counts},
+          {"full_steps_per_batch", job.step_time_share},
+          {"full_steps_per_epoch", job.step_time_share * static_cast<double>(batch_count)}};
+}
+
 Json compute_plan(const PlanOptions& options) {
   const JobConfig requested_config = options.job_flags.read_config();
   require_block_per_worker(requested_config, options.worker_count);
@@ -216,6 +246,9 @@ Json compute_plan(const PlanOptions& options) {
   for (const char* key : kTimeKeys) {
     plan[key] = find_column_maximum(partitions, key);
   }
+  if (uses_batches(job.spec)) {
+    plan["batches"] = describe_batches(job);
+  }
   plan["partitions"] = std::move(partitions);
   return plan;
 }
@@ -257,6 +290,13 @@ void print_plan(const Json& plan, bool has_dataset) {
   }
   if (!plan["is_step_time_calibrated"].get<bool>()) {
     fmt::print("The trainer was not timed, so these times assume an AMD Zen 5 core.\n");
+  }
+  if (plan.contains("batches")) {
+    fmt::print("\nBatches{}\n", has_dataset ? "" : ", on a graph without locality");
+    for (const auto& [key, value] : plan["batches"].items()) {
+      fmt::print("  {:<31}{}\n", key,
+                 value.is_number_float() ? fmt::format("{:.3g}", value.get<double>()) : value.dump());
+    }
   }
   if (has_dataset) {
     print_partitions(plan["partitions"]);

@@ -127,7 +127,8 @@ PlannedGraph measure_dataset(const std::string& location, const JobConfig& reque
             return read_sample_partition(*dataset, block_map, typical_index, node_count);
           },
           typical_index,
-          sample_graph(*dataset)};
+          sample_graph(*dataset),
+          dataset};
 }
 
 namespace {

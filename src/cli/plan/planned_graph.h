@@ -32,6 +32,7 @@ struct PlannedGraph {
   SampleSource make_sample;
   size_t typical_index = 0;
   std::optional<GraphSample> graph_sample = {};
+  std::shared_ptr<Dataset> dataset = nullptr;  // null for assumed sizes
 };
 
 // Reads every edge, or only the samples of admission if there are over a billion. Writes the assignment files

@@ -34,7 +34,7 @@ def export_batch_normalization(graph, path):
     return halograph.export_model(module, data, path)
 
 
-@pytest.fixture(params=["exact", "corrected", "captured", "links", "forecast"])
+@pytest.fixture(params=["exact", "corrected", "captured", "links", "forecast", "batches"])
 def dataset_and_flags(request, small_graph, small_dataset, tmp_path):
     if request.param == "captured":
         model = export_batch_normalization(small_graph, tmp_path / "model")
@@ -48,6 +48,8 @@ def dataset_and_flags(request, small_graph, small_dataset, tmp_path):
     if request.param == "forecast":
         dataset = make_sensor_graph(node_count=400, sensor_count=200).prepare_dataset(tmp_path)
         return dataset, [*BLOCK_FLAGS, *FORECAST_FLAGS, "--exchange", "corrected"]
+    if request.param == "batches":
+        return small_dataset, [*BLOCK_FLAGS, "--batch-size", 40]
     exchange_flags = ["--staleness", 0] if request.param == "exact" else ["--exchange", "corrected"]
     return small_dataset, [*BLOCK_FLAGS, *exchange_flags]
 
