@@ -75,6 +75,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [model-options](model-options.md) | `model.json` names a subclass wherever PyTorch Geometric's class would compute something else. | Current |
 | [programs](programs.md) | Users' modules are traced into programs, which the cluster runs without PyTorch. | Current |
 | [temporal-programs](temporal-programs.md) | Programs check indices and integers at run time, unroll time, and sum in a tree that the graph fixes. | Current |
+| [typed-graphs](typed-graphs.md) | Programs loop over one node type or relation, and the types share exchange points. | Current |
 | [edge-features](edge-features.md) | Edge features lie beside the weights in `edges.bin`, and GAT learns from them better than GINE. | Current |
 | [pair-targets](pair-targets.md) | A decoder scores node pairs from fresh embeddings, with sampled negatives. | Current |
 | [forecasting](forecasting.md) | A series is stored in blocks with seeded hashes, and a program runs once per window, on the rows that the sensors need. | Current |

@@ -1,6 +1,7 @@
 // What a dataset asks a model to predict, and the targets of a set of nodes.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string_view>
 #include <vector>
@@ -39,6 +40,9 @@ struct PairData {
   NodeTargets targets;
   // In a ShardData whose links all join two disjoint sets of nodes, the set of each GlobalNodeId.
   std::vector<bool> node_sides;
+  // In a ShardData of a typed graph, samples of the nodes of the sources' and of the destinations' type. The
+  // second is empty if the two types are equal.
+  std::array<std::vector<GlobalNodeId>, 2> typed_candidates;
 };
 
 inline float get_sample_weight(const std::vector<float>& sample_weights, size_t row) {

@@ -98,6 +98,7 @@ class ShardedDataset final : public Dataset {
     data.edge_sources.resize(positions.back().first_edge);
     data.edge_weights.resize(get_info().has_edge_weights ? data.edge_sources.size() : 0);
     data.edge_features.resize(data.edge_sources.size() * get_info().edge_feature_count);
+    data.edge_relations.resize(get_info().schema.is_typed() ? data.edge_sources.size() : 0);
     read_blocks(edge_file_, shards, pool, [&](size_t index, ByteReader& block) {
       return decode_edges(block, table_[shards[index]], positions[index], data);
     });
@@ -131,8 +132,9 @@ class ShardedDataset final : public Dataset {
     const uint64_t feature_count = get_info().feature_count;
     ShardData data = read_shard_edges(shards, pool);
     const std::vector<ShardPosition> positions = compute_positions(shards);
-    data.features.resize(positions.back().first_node * feature_count);
+    data.features.resize(get_info().schema.is_typed() ? 0 : positions.back().first_node * feature_count);
     read_targets(positions, pool, data);
+    read_type_features(pool, data);
     if (const uint64_t width = get_info().pair_feature_count; width > 0) {
       data.pairs.features.resize(positions.back().first_pair * width);
       read_blocks(pair_feature_file_, shards, pool, [&](size_t index, ByteReader& block) {
@@ -228,17 +230,19 @@ class ShardedDataset final : public Dataset {
     return file;
   }
 
-  // The rows of a shard that have a target: its pairs or, in a dataset without any, its nodes.
   std::vector<const BlockFile*> list_nonempty_files() const {
     std::vector files = {&edge_file_,         &node_file_,          &pair_file_,
                          &pair_feature_file_, &sample_weight_file_, &sensor_file_};
-    for (const BlockFile& file : feature_files_) {
-      files.push_back(&file);
+    for (const std::vector<BlockFile>* group : {&feature_files_, &type_feature_files_}) {
+      for (const BlockFile& file : *group) {
+        files.push_back(&file);
+      }
     }
     std::erase_if(files, [](const BlockFile* file) { return file->offsets.back() == 0; });
     return files;
   }
 
+  // The rows of a shard that have a target: its pairs or, in a dataset without any, its nodes.
   uint64_t count_target_rows(ShardId shard) const {
     return get_info().series           ? sensor_counts_[shard]
            : get_info().pair_count > 0 ? pair_counts_[shard]
@@ -256,7 +260,9 @@ class ShardedDataset final : public Dataset {
 
   BlockFile open_row_file(const RowFileNames& names, uint64_t row_word_count) const {
     BlockFile file{names.rows};
-    uint64_t remaining_count = count_predictions(get_info());
+    const DatasetInfo& info = get_info();
+    const uint64_t row_count = info.series || info.pair_count > 0 ? count_predictions(info) : info.node_count;
+    uint64_t remaining_count = row_count;
     bool is_valid = true;
     for (const RowBlock& block : read_row_blocks(names)) {
       is_valid &=
@@ -266,13 +272,70 @@ class ShardedDataset final : public Dataset {
     }
     if (!is_valid || remaining_count > 0) {
       throw_error(ErrorCode::kCorruption, "{}/{} does not match the dataset's {} rows", location_,
-                  names.blocks, count_predictions(get_info()));
+                  names.blocks, row_count);
     }
     return file;
   }
 
+  BlockFile open_type_features(NodeTypeId type) const {
+    BlockFile file{format_type_features_name(type)};
+    const std::string blocks_name = format_type_feature_blocks_name(type);
+    const uint32_t feature_count = get_info().schema.node_types[type].feature_count;
+    for (const RowBlock& block : feature_count > 0 ? read_row_blocks({file.name.c_str(), blocks_name.c_str()})
+                                                   : std::vector<RowBlock>(table_.size())) {
+      if (block.row_count > table_[file.hashes.size()].node_count) {
+        throw_error(ErrorCode::kCorruption, "{}/{} has more rows than shard {} has nodes", location_,
+                    blocks_name, file.hashes.size());
+      }
+      file.add_block(block.row_count * feature_count, block.hash);
+    }
+    return file;
+  }
+
+  // Follows read_targets.
+  void read_type_features(ThreadPool& pool, ShardData& data) const {
+    const GraphSchema& schema = get_info().schema;
+    std::vector<uint64_t> node_counts(schema.node_types.size());
+    for (size_t node = 0; schema.is_typed() && node < data.input_node_ids.size(); ++node) {
+      ++node_counts[schema.get_node_type(data.input_node_ids[node])];
+    }
+    for (size_t type = 0; type < node_counts.size(); ++type) {
+      const BlockFile& file = type_feature_files_[type];
+      std::vector<uint64_t> offsets = {0};
+      for (const ShardId shard : data.shards) {
+        offsets.push_back(offsets.back() + (file.offsets[shard + 1] - file.offsets[shard]) / sizeof(float));
+      }
+      if (offsets.back() != node_counts[type] * schema.node_types[type].feature_count) {
+        throw_error(ErrorCode::kCorruption, "{}/{} does not have one row for each node of its type",
+                    location_, file.name);
+      }
+      LargeVector<float>& features = data.type_features.emplace_back(offsets.back());
+      read_blocks(file, data.shards, pool, [&](size_t index, ByteReader& block) {
+        read_array(block, features.data() + offsets[index], offsets[index + 1] - offsets[index]);
+        return true;
+      });
+    }
+  }
+
+  std::array<std::vector<GlobalNodeId>, 2> read_typed_candidates() const {
+    const Bytes bytes = read_auxiliary_file(kTypedCandidatesFileName);
+    ByteReader reader(bytes, kTypedCandidatesFileName);
+    std::array<std::vector<GlobalNodeId>, 2> candidates;
+    for (std::vector<GlobalNodeId>& nodes : candidates) {
+      nodes = reader.read_sized_vector<GlobalNodeId>();
+      if (candidates[0].empty() || !are_all_below(nodes, get_info().node_count)) {
+        throw_error(ErrorCode::kCorruption, "{}/{} is empty, or has a node out of range", location_,
+                    kTypedCandidatesFileName);
+      }
+    }
+    return candidates;
+  }
+
   void open_row_files() {
     const DatasetInfo& info = get_info();
+    for (size_t type = 0; type < info.schema.node_types.size(); ++type) {
+      type_feature_files_.push_back(open_type_features(type));
+    }
     pair_counts_.resize(table_.size());
     if (info.pair_count > 0) {
       std::ranges::transform(read_row_blocks(kPairFile), pair_counts_.begin(), &RowBlock::row_count);
@@ -340,6 +403,9 @@ class ShardedDataset final : public Dataset {
     if (has_pairs) {
       if (has_auxiliary_file(kNodeSidesFileName)) {
         data.pairs.node_sides = parse_node_sides(read_auxiliary_file(kNodeSidesFileName), info.node_count);
+      }
+      if (info.schema.is_typed()) {
+        data.pairs.typed_candidates = read_typed_candidates();
       }
       data.pairs.input_pair_ids.resize(row_count);
       data.pairs.sources.resize(row_count);
@@ -474,6 +540,13 @@ class ShardedDataset final : public Dataset {
     const uint64_t feature_count = get_info().edge_feature_count;
     read_array(block, data.edge_features.data() + position.first_edge * feature_count,
                entry.edge_count * feature_count);
+    for (uint64_t edge = 0; !data.edge_relations.empty() && edge < entry.edge_count; ++edge) {
+      const auto relation = block.read_value<uint32_t>();
+      if (relation >= get_info().schema.relations.size()) {
+        return false;
+      }
+      data.edge_relations[position.first_edge + edge] = relation;
+    }
     return edge_offset == position.first_edge + entry.edge_count &&
            are_all_below(sources, get_info().node_count);
   }
@@ -539,8 +612,9 @@ class ShardedDataset final : public Dataset {
   BlockFile node_file_{kNodesFileName};
   FeatureFile node_layout_;
   std::vector<BlockFile> feature_files_;
-  std::vector<uint64_t> pair_counts_;    // by shard
-  std::vector<uint64_t> sensor_counts_;  // by shard; empty without a series
+  std::vector<BlockFile> type_feature_files_;  // by node type
+  std::vector<uint64_t> pair_counts_;          // by shard
+  std::vector<uint64_t> sensor_counts_;        // by shard; empty without a series
   // These have no blocks if the dataset lacks the file.
   BlockFile pair_file_;
   BlockFile pair_feature_file_;

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "common/graph_schema.h"
 #include "common/ids.h"
 #include "common/large_vector.h"
 #include "common/parallel.h"
@@ -64,6 +65,8 @@ struct DatasetInfo {
   std::optional<uint64_t> split_seed;
   // Not covered by `checksum`.
   Preparation preparation;
+  // In a typed graph, feature_count is the sum over the node types, and may be 0.
+  GraphSchema schema;
   // Shard s holds the GlobalNodeIds in [shard_offsets[s], shard_offsets[s + 1]).
   std::vector<GlobalNodeId> shard_offsets;
 };
@@ -99,6 +102,9 @@ struct ShardData {
   PairData pairs;
   // For a dataset with a series, the caller of read_shards adds a result of Dataset::open_series.
   std::shared_ptr<SeriesReader> series;
+  // Only in a typed graph, whose `features` are empty. The edges of one source ascend by relation.
+  LargeVector<RelationId> edge_relations;         // [edge_count]
+  std::vector<LargeVector<float>> type_features;  // by node type: [its nodes, its feature_count]
 };
 
 // Thread-safe. Every method verifies the checksums of what it reads and throws kCorruption on a mismatch,

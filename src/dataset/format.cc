@@ -35,7 +35,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInfo, node_count, edge_count, feature_
 
 namespace {
 
-constexpr int kLatestFormatVersion = 4;
+constexpr int kLatestFormatVersion = 5;
 constexpr const char* kFeatureNameHashesKey = "feature_name_hashes";
 constexpr const char* kEdgeFeatureNameHashesKey = "edge_feature_name_hashes";
 constexpr const char* kEdgeFeatureCountKey = "edge_feature_count";
@@ -47,6 +47,7 @@ constexpr const char* kPairFeatureCountKey = "pair_feature_count";
 constexpr const char* kLinkPredictionKey = "is_link_prediction";
 constexpr const char* kTrainingNegativesKey = "has_training_negatives";
 constexpr const char* kNegativeEdgeWeightsKey = "has_negative_edge_weights";
+constexpr const char* kSchemaKey = "schema";
 constexpr const char* kSeriesKey = "series";
 constexpr const char* kSeriesStorageKey = "series_storage";
 constexpr const char* kSampleWeightsKey = "has_sample_weights";
@@ -159,6 +160,17 @@ void read_preparation(const nlohmann::json& object, DatasetInfo& info) {
   }
 }
 
+bool has_valid_schema(const DatasetManifest& manifest) {
+  const DatasetInfo& info = manifest.info;
+  if (!info.schema.is_typed()) {
+    return info.feature_count >= 1 || info.series;
+  }
+  const NodeType& last = info.schema.node_types.back();
+  return last.first_node + last.node_count == info.node_count &&
+         last.first_feature + last.feature_count == info.feature_count && manifest.feature_files.empty() &&
+         info.edge_feature_count == 0 && info.has_node_ids;
+}
+
 bool has_valid_counts(const DatasetManifest& manifest) {
   const DatasetInfo& info = manifest.info;
   for (const auto& [name, file] : manifest.auxiliary_files) {
@@ -185,9 +197,9 @@ bool has_valid_counts(const DatasetManifest& manifest) {
   return manifest.feature_files.size() <= kMaxFeatureFileCount && info.pair_count <= kMaxEdgeCount &&
          (info.pair_feature_count == 0 || info.pair_feature_count == info.edge_feature_count) &&
          info.edge_feature_count <= kMaxEdgeFeatureCount && info.node_count >= 1 &&
-         info.node_count <= kMaxNodeCount && info.edge_count <= kMaxEdgeCount &&
-         (info.feature_count >= 1 || info.series) && info.feature_count <= kMaxFeatureCount &&
-         info.output_count >= 1 && info.output_count <= kMaxOutputCount &&
+         info.node_count <= kMaxNodeCount && info.edge_count <= kMaxEdgeCount && has_valid_schema(manifest) &&
+         info.feature_count <= kMaxFeatureCount && info.output_count >= 1 &&
+         info.output_count <= kMaxOutputCount &&
          (info.label_names.empty() || info.label_names.size() == info.output_count);
 }
 
@@ -229,16 +241,25 @@ std::string format_feature_file_name(size_t index) { return fmt::format("feature
 
 std::string format_feature_hashes_name(size_t index) { return fmt::format("feature_hashes_{}.bin", index); }
 
+std::string format_type_features_name(NodeTypeId type) { return fmt::format("type_features_{}.bin", type); }
+
+std::string format_type_feature_blocks_name(NodeTypeId type) {
+  return fmt::format("type_feature_blocks_{}.bin", type);
+}
+
 std::vector<std::string> list_dataset_file_names() {
   std::vector<std::string> names = {kManifestFileName,   kEdgesFileName,      kNodesFileName,
                                     kShardTableFileName, kShardGraphFileName, kStoredMapsFileName,
                                     kNodeIdsFileName,    kPairNodesFileName,  kSensorNodesFileName,
-                                    kChunkKeysFileName,  kNodeSidesFileName};
+                                    kChunkKeysFileName,  kNodeSidesFileName,  kTypedCandidatesFileName};
   for (const RowFileNames& file : {kPairFile, kPairFeatureFile, kSampleWeightFile, kSensorFile}) {
     names.insert(names.end(), {file.rows, file.blocks});
   }
   for (size_t index = 0; index < kMaxFeatureFileCount; ++index) {
     names.insert(names.end(), {format_feature_file_name(index), format_feature_hashes_name(index)});
+  }
+  for (size_t type = 0; type < kMaxNodeTypeCount; ++type) {
+    names.insert(names.end(), {format_type_features_name(type), format_type_feature_blocks_name(type)});
   }
   for (size_t index = 0; index < kMaxSeriesFileCount; ++index) {
     names.push_back(format_series_file_name(index));
@@ -262,7 +283,7 @@ std::vector<RowFileNames> list_row_files(const DatasetInfo& info) {
 FeatureFile describe_node_file(const DatasetManifest& manifest) {
   const DatasetInfo& info = manifest.info;
   FeatureFile node_file{static_cast<uint32_t>(2 + (info.pair_count > 0 ? 1 : get_target_word_count(info))),
-                        info.feature_count};
+                        info.schema.is_typed() ? 0 : info.feature_count};
   if (info.series) {
     node_file.skipped_word_count = 1 + manifest.series_storage.unused_node_word_count;
   }
@@ -286,6 +307,9 @@ Bytes format_dataset_manifest(const DatasetManifest& manifest) {
   if (manifest.info.series) {
     object["format_version"] = 4;
     object[kSeriesStorageKey] = manifest.series_storage;
+  }
+  if (manifest.info.schema.is_typed()) {
+    object["format_version"] = 5;
   }
   object["task"] = get_task_name(manifest.info.task);
   object["auxiliary_files"] = manifest.auxiliary_files;
@@ -326,6 +350,9 @@ void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object
   if (info.series) {
     object[kSeriesKey] = format_series_info(*info.series);
   }
+  if (info.schema.is_typed()) {
+    object[kSchemaKey] = format_graph_schema(info.schema);
+  }
   if (info.has_negative_edge_weights) {
     object[kNegativeEdgeWeightsKey] = true;
   }
@@ -354,6 +381,9 @@ void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info)
   }
   if (object.contains(kSeriesKey)) {
     info.series = parse_series_info(object.at(kSeriesKey));
+  }
+  if (object.contains(kSchemaKey)) {
+    info.schema = parse_graph_schema(object.at(kSchemaKey));
   }
   info.has_negative_edge_weights = object.value(kNegativeEdgeWeightsKey, false);
   info.has_sample_weights = object.value(kSampleWeightsKey, false);

@@ -22,6 +22,7 @@ constexpr const char* kShardGraphFileName = "shard_graph.bin";
 constexpr const char* kStoredMapsFileName = "partition_maps.bin";
 constexpr const char* kNodeIdsFileName = "node_ids.txt";
 constexpr const char* kPairNodesFileName = "pair_nodes.bin";
+constexpr const char* kTypedCandidatesFileName = "negative_candidates.bin";
 
 // A file with one block of equally long rows per shard, and the auxiliary file with each block's RowBlock.
 struct RowFileNames {
@@ -85,6 +86,10 @@ struct FeatureFile {
 std::string format_feature_file_name(size_t index);
 std::string format_feature_hashes_name(size_t index);
 
+// The name of the row file with the features of a node type, and that of its blocks.
+std::string format_type_features_name(NodeTypeId type);
+std::string format_type_feature_blocks_name(NodeTypeId type);
+
 // Every file that a dataset may have, starting with the manifest.
 std::vector<std::string> list_dataset_file_names();
 
@@ -115,9 +120,18 @@ void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info)
 // Reads and validates the shard table against `info`.
 std::vector<ShardEntry> read_shard_table(const Dataset& dataset);
 
-// The number of sensors, of pairs or, in a dataset without either, of nodes.
+// The nodes that have a row in a job's results: those of the target type, or all without one.
+inline NodeType select_result_nodes(const DatasetInfo& info) {
+  return info.schema.is_typed() && info.pair_count == 0 && !info.series
+             ? info.schema.node_types[info.schema.target_type]
+             : NodeType{.node_count = static_cast<uint32_t>(info.node_count)};
+}
+
+// The number of sensors, of pairs or, in a dataset without either, of the nodes with results.
 inline uint64_t count_predictions(const DatasetInfo& info) {
-  return info.series ? info.series->sensor_count : info.pair_count > 0 ? info.pair_count : info.node_count;
+  return info.series           ? info.series->sensor_count
+         : info.pair_count > 0 ? info.pair_count
+                               : select_result_nodes(info).node_count;
 }
 
 // The number of regression targets.
@@ -133,9 +147,9 @@ inline uint64_t get_target_word_count(const DatasetInfo& info) {
 // Describes nodes.bin. The words before a node's features are its input row, split and target.
 FeatureFile describe_node_file(const DatasetManifest& manifest);
 
-// The 32-bit words of one edge in edges.bin: its source, weight and features.
+// The 32-bit words of one edge in edges.bin: its source, weight, features and relation.
 inline uint64_t get_edge_word_count(const DatasetInfo& info) {
-  return (info.has_edge_weights ? 2 : 1) + info.edge_feature_count;
+  return (info.has_edge_weights ? 2 : 1) + info.edge_feature_count + (info.schema.is_typed() ? 1 : 0);
 }
 
 }  // namespace halograph

@@ -58,6 +58,22 @@ void standardize_matrix(std::span<const ColumnScaling> scalings, size_t column_c
   });
 }
 
+void standardize_type_features(const DatasetInfo& view, ShardData& shards, ThreadPool& pool) {
+  for (size_t index = 0; index < shards.type_features.size(); ++index) {
+    const NodeType& type = view.schema.node_types[index];
+    std::vector<ColumnScaling> scalings;
+    for (ColumnScaling scaling : view.standardization.features) {
+      const uint32_t end = type.first_feature + type.feature_count;
+      scaling.begin = std::clamp(scaling.begin, type.first_feature, end) - type.first_feature;
+      scaling.end = std::clamp(scaling.end, type.first_feature, end) - type.first_feature;
+      if (scaling.begin < scaling.end) {
+        scalings.push_back(scaling);
+      }
+    }
+    standardize_matrix(scalings, type.feature_count, shards.type_features[index], pool);
+  }
+}
+
 void standardize_targets(std::span<const ColumnScaling> scalings, size_t column_count, NodeTargets& targets) {
   standardize_rows(scalings, column_count, targets.values);
   for (size_t row = 0; !scalings.empty() && row < targets.splits.size(); ++row) {
@@ -106,6 +122,7 @@ void adapt_shards(const JobConfig& config, const DatasetInfo& dataset, ShardData
     targets = make_unlabeled_targets(view, targets.splits.size());
   }
   standardize_matrix(view.standardization.features, view.feature_count, shards.features, pool);
+  standardize_type_features(view, shards, pool);
   standardize_matrix(view.standardization.edge_features, view.edge_feature_count, shards.edge_features, pool);
   standardize_matrix(view.standardization.edge_features, view.edge_feature_count, shards.pairs.features,
                      pool);

@@ -26,6 +26,15 @@ PairEndpoints::PairEndpoints(const DatasetInfo& dataset, const PartitionMap& map
       pairs_{std::move(pairs), {candidates.begin(), candidates.end()}},
       endpoints_(dataset.node_count),
       read_nodes_(map.partition_count) {
+  if (const auto& [sources, destinations] = pairs_.typed_candidates;
+      !candidates.empty() && !sources.empty()) {
+    pairs_.candidate_rows = sources;
+    std::ranges::copy(destinations, std::back_inserter(pairs_.candidate_rows));
+    candidates = pairs_.candidate_rows;
+    pairs_.candidate_sides.resize(sources.size(), false);
+    pairs_.candidate_sides.resize(candidates.size(), true);
+    pairs_.destination_sides.resize(pairs_.destinations.size(), !destinations.empty());
+  }
   if (const std::vector<bool> sides = std::move(pairs_.node_sides); !sides.empty()) {
     const auto get_side = [&](GlobalNodeId node) { return sides.at(node); };
     std::ranges::transform(pairs_.sources, std::back_inserter(pairs_.source_sides), get_side);

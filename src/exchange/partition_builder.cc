@@ -116,11 +116,13 @@ class PartitionBuilder {
     graph_.series = std::move(shards.series);
     graph_.features = std::move(shards.features);
     graph_.targets = std::move(shards.targets);
+    graph_.edge_relations = std::move(shards.edge_relations);
+    graph_.type_features = std::move(shards.type_features);
   }
 
   Partition build_partition(const JobConfig& config, std::optional<PairEndpoints> endpoints) && {
     const uint32_t phase_count = has_stale_schedule(config) ? get_phase_count(config) : get_row_phase_count();
-    if (is_linear_in_neighbors(config)) {
+    if (is_linear_in_neighbors(config) && !dataset_.schema.is_typed()) {
       detach_hub_edges(config);
     }
     // It has a bit for each node of the graph, so it is freed before the worker's next block runs.

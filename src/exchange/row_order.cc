@@ -46,18 +46,21 @@ void permute_edges(LocalGraph& graph, std::span<const LocalRowId> old_rows,
       sources[offsets[row] + index] = source < graph.owned_count ? new_rows[source] : source;
     }
   });
-  for (LargeVector<float>* values : {&graph.edge_weights, &graph.edge_features}) {
-    if (values->empty()) {
-      continue;
+  const auto permute_values = [&]<typename Element>(LargeVector<Element>& values) {
+    if (values.empty()) {
+      return;
     }
-    const size_t width = values->size() / sources.size();
-    LargeVector<float> permuted(values->size());
+    const size_t width = values.size() / sources.size();
+    LargeVector<Element> permuted(values.size());
     visit_rows(graph.owned_count, pool, [&](size_t row) {
-      std::copy_n(values->data() + graph.edge_offsets[old_rows[row]] * width,
+      std::copy_n(values.data() + graph.edge_offsets[old_rows[row]] * width,
                   (offsets[row + 1] - offsets[row]) * width, permuted.data() + offsets[row] * width);
     });
-    *values = std::move(permuted);
-  }
+    values = std::move(permuted);
+  };
+  permute_values(graph.edge_weights);
+  permute_values(graph.edge_features);
+  permute_values(graph.edge_relations);
   graph.edge_offsets = std::move(offsets);
   graph.edge_sources = std::move(sources);
 }

@@ -15,6 +15,7 @@
 #include "model/pair_spec.h"
 #include "model/program_spec.h"
 #include "model/residual.h"
+#include "model/typed_layers.h"
 #include "program/compiler.h"
 
 namespace halograph {
@@ -129,6 +130,9 @@ std::vector<TensorSpec> list_encoder_tensors(const ModelSpec& spec) {
   if (is_captured(spec.config)) {
     return list_program_tensors(spec);
   }
+  if (spec.schema.is_typed()) {
+    return list_typed_tensors(spec);
+  }
   std::vector<TensorSpec> tensors;
   for (int index = 0; index < spec.config.layers; ++index) {
     std::ranges::move(get_architecture(spec).list_tensors(spec, index), std::back_inserter(tensors));
@@ -235,7 +239,7 @@ bool is_linear_in_neighbors(const JobConfig& config) {
 }
 
 bool uses_subgraphs(const ModelSpec& spec) {
-  return !spec.program && get_architecture(spec).has_linear_aggregation;
+  return !spec.program && !spec.schema.is_typed() && get_architecture(spec).has_linear_aggregation;
 }
 
 std::string format_residual_key(const ModelSpec& spec, int layer_index) {

@@ -1,6 +1,7 @@
 // The table of layer types. Each is one file that defines an Architecture.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -70,7 +71,8 @@ struct Architecture {
                                                 StaticExchange& exchange) = nullptr;
   // The same for a layer with has_linear_aggregation, which runs on subgraphs instead.
   AggregationMatrix (*make_matrix)(CsrMatrix in_edges, const HaloContext& halo) = nullptr;
-  // Returns the layer's output for the input `rows`; see layer_program.h.
+  // Returns the layer's output for the input `rows`, which are the destinations' in a typed graph; see
+  // layer_program.h.
   program::Term (*build_layer)(const LayerBuilder& layer, program::Term rows) = nullptr;
   // The tensors that map the aggregate and the own row to pre-activations, and the name of a dense layer that
   // follows within the graph layer, if any.
@@ -93,6 +95,8 @@ struct Architecture {
   bool has_linear_aggregation = false;
   // That scale of each owned row. Null means 1.
   LargeVector<float> (*compute_source_scales)(CsrMatrix in_edges) = nullptr;
+  // The linear maps that read the sources' rows. Empty if the layer does not support typed graphs.
+  std::array<std::string_view, 2> source_map_names = {};
 };
 
 extern const Architecture kGatArchitecture;

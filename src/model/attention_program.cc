@@ -44,7 +44,7 @@ Term attend_to_messages(const LayerBuilder& layer, const Messages& edges, const 
   maximum = loop.logits ? apply_operator(Opcode::kMaximum, {maximum, loop.logits}) : maximum;
   maximum = apply_operator(Opcode::kStopGradient, {maximum});
   const Term weights = apply_operator(
-      Opcode::kExp, {edges.logits - gather_endpoint(maximum, edges.rows->domain, kDestination)});
+      Opcode::kExp, {edges.logits - gather_endpoint(maximum, edges.rows->get_row_set(), kDestination)});
   Term total = sum_edges(weights);
   Term sum =
       sum_edges(scale_columns(edges.rows, layer.apply_dropout(weights, LayerBuilder::Mask::kEdgeAttention)));

@@ -22,6 +22,11 @@ void validate_batch_spec(const ModelSpec& spec) {
   if (!uses_batches(spec)) {
     return;
   }
+  if (spec.schema.is_typed()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "batch_size is {}, but a typed graph supports it only in a forecast; remove batch_size",
+                config.batch_size);
+  }
   if (find_implied_exchange_scheme(config) == ExchangeScheme::kBackground) {
     throw_error(ErrorCode::kInvalidArgument,
                 "exchange={} with guard={} and correction={} refreshes cached rows in the background, but "

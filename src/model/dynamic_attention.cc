@@ -37,13 +37,15 @@ std::vector<TensorSpec> list_gatv2_tensors(const ModelSpec& spec, int layer_inde
   return tensors;
 }
 
-// Each node has exactly one self-loop.
+// Each node has exactly one self-loop, unless the graph is typed.
 Term build_gatv2_layer(const LayerBuilder& layer, Term rows) {
-  const Term left = layer.apply_linear_map("lin_l", rows);
+  const Term left = layer.apply_linear_map("lin_l", layer.get_source_rows(rows));
   const Term right = layer.apply_linear_map("lin_r", rows);
-  const Term sources = gather_endpoint(left, Domain::kNonLoop, kSource);
-  Term edge_sums = sources + gather_endpoint(right, Domain::kNonLoop, kDestination);
-  Term loop_sums = left + right;
+  const bool adds_loops = !layer.get_spec().schema.is_typed();
+  const program::RowSet edge_rows = layer.get_edges(adds_loops ? Domain::kNonLoop : Domain::kEdge);
+  const Term sources = gather_endpoint(left, edge_rows, kSource);
+  Term edge_sums = sources + gather_endpoint(right, edge_rows, kDestination);
+  Term loop_sums = adds_loops ? left + right : Term();
   if (uses_edge_features(layer.get_spec())) {
     const Term features = layer.read_edge_features(Domain::kNonLoop);
     edge_sums = edge_sums + layer.apply_linear_map("lin_edge", features);
@@ -55,7 +57,8 @@ Term build_gatv2_layer(const LayerBuilder& layer, Term rows) {
         layer, apply_operator(Opcode::kLeakyRelu, {sums}, {kAttentionNegativeSlope}) * attention);
   };
   const Messages edges = {compute_logits(edge_sums), sources};
-  const Term output = attend_to_messages(layer, edges, {compute_logits(loop_sums), left});
+  const Term output =
+      attend_to_messages(layer, edges, adds_loops ? Messages{compute_logits(loop_sums), left} : Messages());
   return output + layer.read_tensor("bias");
 }
 
@@ -77,9 +80,11 @@ std::vector<TensorSpec> list_transformer_tensors(const ModelSpec& spec, int laye
 
 Term build_transformer_layer(const LayerBuilder& layer, Term rows) {
   const Term queries =
-      gather_endpoint(layer.apply_linear_map("lin_query", rows), Domain::kEdge, kDestination);
-  Term keys = gather_endpoint(layer.apply_linear_map("lin_key", rows), Domain::kEdge, kSource);
-  Term values = gather_endpoint(layer.apply_linear_map("lin_value", rows), Domain::kEdge, kSource);
+      gather_endpoint(layer.apply_linear_map("lin_query", rows), layer.get_edges(), kDestination);
+  Term keys = gather_endpoint(layer.apply_linear_map("lin_key", layer.get_source_rows(rows)),
+                              layer.get_edges(), kSource);
+  Term values = gather_endpoint(layer.apply_linear_map("lin_value", layer.get_source_rows(rows)),
+                                layer.get_edges(), kSource);
   if (uses_edge_features(layer.get_spec())) {
     const Term edge_rows = layer.apply_linear_map("lin_edge", layer.read_edge_features(Domain::kEdge));
     keys = keys + edge_rows;
@@ -100,7 +105,8 @@ const Architecture kGatv2Architecture = {.name = "gatv2",
                                          .keys = {.neighbor_weight = "lin_l.weight", .bias = "bias"},
                                          .edge_weights = EdgeWeightSupport::kNone,
                                          .edge_features = EdgeFeatureUse::kAttention,
-                                         .has_own_dropout = true};
+                                         .has_own_dropout = true,
+                                         .source_map_names = {"lin_l"}};
 
 const Architecture kTransformerArchitecture = {
     .name = "transformer",
@@ -110,6 +116,7 @@ const Architecture kTransformerArchitecture = {
     .keys = {.neighbor_weight = "lin_value.weight", .bias = "lin_skip.bias"},
     .edge_weights = EdgeWeightSupport::kNone,
     .edge_features = EdgeFeatureUse::kAttention,
-    .has_own_dropout = true};
+    .has_own_dropout = true,
+    .source_map_names = {"lin_key", "lin_value"}};
 
 }  // namespace halograph

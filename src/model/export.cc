@@ -12,6 +12,7 @@
 #include "model/architecture.h"
 #include "model/forecast_spec.h"
 #include "model/pair_spec.h"
+#include "model/typed_layers.h"
 #include "program/compiler.h"
 
 namespace halograph {
@@ -138,7 +139,7 @@ std::vector<std::string> list_output_prefixes(const ModelSpec& spec, const json&
         ErrorCode::kInvalidArgument,
         "--new-output-layer does not apply to a captured model; change the module and export it again");
   }
-  if (has_linear_head(spec) && header.contains("lin.weight")) {
+  if (has_linear_head(spec) && header.contains(format_module_name(spec, kHeadName, /*type=*/0) + ".weight")) {
     return {decoder_prefix, "lin."};
   }
   const int last_index = static_cast<int>(spec.config.layers) - 1;
@@ -196,13 +197,29 @@ json describe_extensions(const ModelSpec& spec) {
   return arguments;
 }
 
+// Without the counts of nodes and edges, which are no property of a model.
+json describe_types(const GraphSchema& schema) {
+  json description = format_graph_schema(schema);
+  for (const char* key : {"node_types", "relations"}) {
+    for (json& entry : description[key]) {
+      entry.erase("node_count");
+      entry.erase("edge_count");
+    }
+  }
+  return description;
+}
+
 json describe_encoder(const ModelSpec& spec) {
   if (is_captured(spec.config)) {
-    return {{"library", "halograph.export_model"},
-            {"class", spec.program->class_name},
-            {"standardization", format_standardization(get_encoder_standardization(spec))},
-            {"uses_edge_weights", uses_edge_weights(spec)},
-            {"task", get_task_name(spec.task)}};
+    json description = {{"library", "halograph.export_model"},
+                        {"class", spec.program->class_name},
+                        {"standardization", format_standardization(get_encoder_standardization(spec))},
+                        {"uses_edge_weights", uses_edge_weights(spec)},
+                        {"task", get_task_name(spec.task)}};
+    if (spec.schema.is_typed()) {
+      description["schema"] = describe_types(spec.schema);
+    }
+    return description;
   }
   const JobConfig& config = spec.config;
   const Architecture& architecture = get_architecture(spec);
@@ -228,15 +245,24 @@ json describe_encoder(const ModelSpec& spec) {
   }
   const json extensions = describe_extensions(spec);
   arguments.update(extensions);
+  if (spec.schema.is_typed()) {
+    arguments.update(
+        {{"layer", config.model}, {"schema", describe_types(spec.schema)}, {"in_channels", json::object()}});
+    for (size_t type = 0; type < spec.schema.node_types.size(); ++type) {
+      arguments["in_channels"][spec.schema.node_types[type].name] = count_type_inputs(spec, type);
+    }
+  }
   // PyTorch Geometric's own class may load these weights too, and would silently compute other outputs.
   const bool is_extended =
       !extensions.empty() || spec.program || architecture.edge_features == EdgeFeatureUse::kMessages ||
       (uses_edge_weights(spec) && architecture.edge_weights == EdgeWeightSupport::kExtended);
   return {{"library", "torch_geometric"},
           {"version", "2.7.0"},
-          {"class",
-           fmt::format("{}{}", is_extended ? "halograph.torch_models.Extended" : "torch_geometric.nn.models.",
-                       architecture.class_name)},
+          {"class", spec.schema.is_typed() ? "halograph.typed_models.TypedGNN"
+                                           : fmt::format("{}{}",
+                                                         is_extended ? "halograph.torch_models.Extended"
+                                                                     : "torch_geometric.nn.models.",
+                                                         architecture.class_name)},
           {"arguments", arguments},
           {"uses_edge_weights", uses_edge_weights(spec)},
           {"task", get_task_name(spec.task)}};

@@ -60,7 +60,7 @@ program::RowsByDepth order_rows_around_sensors(const ModelSpec& spec, LocalGraph
     return {};
   }
   const auto find_max_depth = [&](const program::Schedule& schedule) {
-    return compute_row_depths(spec.program->graph, schedule, spec.program->node_embedding_gradient)
+    return compute_row_depths(spec.program->graph, schedule, spec.program->node_embedding_gradients)
         .find_max_limited_depth();
   };
   return order_rows_by_distance(SensorRows(graph).rows,
@@ -101,6 +101,9 @@ class ForecastModel final : public Model {
         sensor_rows_(graph),
         runner_(spec_, graph, exchange, pool, rows_by_depth_),
         scheduler_(runner_.get_scheduler()) {
+    const TypedRows& typed_rows = runner_.get_typed_rows();
+    std::ranges::for_each(sensor_rows_.rows, [&](LocalRowId& row) { row = typed_rows.get_typed_row(row); });
+    sensor_rows_.owned_count = typed_rows.get_owned_count(spec.schema.target_type);
     const std::shared_ptr<SeriesReader> reader = std::move(graph.series);
     const int64_t window_count =
         count_concurrent_windows(spec_, graph.owned_count + graph.halo_count, graph.halo_count > 0, exchange);
@@ -239,9 +242,13 @@ class ForecastModel final : public Model {
                            std::span<float> gradient) {
     const program::Schedule& schedule = program_.training_schedule;
     std::vector<LossSum> window_sums(loaders_.size());
-    runner_.run_pass(schedule, dropout_seeds, boundary, [&](const MatrixView& scores, size_t index) {
-      sum_rows(get_sensor_range(), {}, window_sums[index], &LossSum::add_sum,
-               [&](uint32_t sensor, LossSum& sum) { apply_task_loss(loaders_[index], sensor, scores, sum); });
+    runner_.run_pass(schedule, dropout_seeds, boundary, [&](const program::Collective& scores) {
+      for (size_t index = 0; index < scores.rows.size(); ++index) {
+        sum_rows(get_sensor_range(), {}, window_sums[index], &LossSum::add_sum,
+                 [&](uint32_t sensor, LossSum& sum) {
+                   apply_task_loss(loaders_[index], sensor, scores.rows[index], sum);
+                 });
+      }
     });
     for (size_t index = 0; index < loaders_.size(); ++index) {
       if (program_.training.losses != kNoValue) {

@@ -12,13 +12,19 @@ void validate_index_inputs(const ModelSpec& spec, const LocalGraph& graph) {
   for (const program::IndexInput& input : spec.program->index_inputs) {
     const bool is_of_nodes = input.opcode == program::Opcode::kFeatures;
     const auto& scalings = is_of_nodes ? spec.standardization.features : spec.standardization.edge_features;
+    const bool is_typed = spec.schema.is_typed();
+    const NodeType type =
+        is_typed ? spec.schema.node_types[input.node_type] : NodeType{.feature_count = spec.feature_count};
+    const uint32_t column = type.first_feature + input.column;
     if (!input.selects_entry && std::ranges::none_of(scalings, [&](const ColumnScaling& scaling) {
-          return scaling.begin <= input.column && input.column < scaling.end;
+          return scaling.begin <= column && column < scaling.end;
         })) {
       continue;
     }
-    const std::span<const float> values = is_of_nodes ? graph.features : graph.edge_features;
-    const size_t width = is_of_nodes ? spec.feature_count : spec.edge_feature_count;
+    const std::span<const float> values = is_typed      ? graph.type_features[input.node_type]
+                                          : is_of_nodes ? graph.features
+                                                        : graph.edge_features;
+    const size_t width = is_of_nodes ? type.feature_count : spec.edge_feature_count;
     for (size_t offset = input.column; input.column < width && offset < values.size(); offset += width) {
       const float value = values[offset];
       if (value != std::floor(value) || value >= static_cast<float>(input.entry_count)) {

@@ -28,6 +28,13 @@ class LayerBuilder {
         is_training_(is_training),
         key_prefix_(std::move(key_prefix)) {}
 
+  // Makes it the layer of one relation of a typed graph.
+  void select_relation(RelationId relation, Term source_rows);
+
+  // `rows` are the layer's input. They are also the sources' in an untyped graph.
+  Term get_source_rows(Term rows) const { return source_rows_ ? source_rows_ : rows; }
+  program::RowSet get_edges(Domain domain = Domain::kEdge) const { return {domain, edge_type_}; }
+
   const ModelSpec& get_spec() const { return spec_; }
   int get_layer_index() const { return layer_index_; }
 
@@ -55,6 +62,8 @@ class LayerBuilder {
   int layer_index_;
   bool is_training_;
   std::string key_prefix_;
+  program::RowType edge_type_;
+  Term source_rows_;
 };
 
 }  // namespace halograph

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "common/graph_schema.h"
 #include "common/ids.h"
 #include "common/large_vector.h"
 #include "common/series.h"
@@ -58,6 +59,7 @@ struct LocalGraph {
   void release_features() {
     features = LargeVector<float>();
     feature_rows = LargeVector<LocalRowId>();
+    type_features.clear();
   }
 
   LocalRowId owned_count = 0;
@@ -98,6 +100,10 @@ struct LocalGraph {
   uint32_t mean_count = 0;
   std::vector<MeanTerm> mean_terms;
   std::vector<LocalRowId> mean_halo_rows;
+
+  // As in ShardData. The nodes of `type_features` are in the order of get_feature_row.
+  LargeVector<RelationId> edge_relations;
+  std::vector<LargeVector<float>> type_features;
 };
 
 }  // namespace halograph

@@ -169,13 +169,15 @@ std::unique_ptr<Model> make_model(const ModelSpec& spec, LocalGraph graph, Stati
   } else {
     graph.edge_features = LargeVector<float>();
   }
-  check_invariant(graph.interior_begin <= owned_count && graph.feature_count == spec.feature_count &&
-                      graph.input_node_ids.size() == owned_count + graph.halo_count &&
-                      graph.edge_offsets.size() == owned_count + 1 &&
-                      graph.edge_sources.size() == graph.edge_offsets.back() &&
-                      graph.features.size() == owned_count * spec.feature_count &&
-                      graph.targets.splits.size() == owned_count,
-                  "the arrays of the LocalGraph have the documented sizes");
+  check_invariant(
+      graph.interior_begin <= owned_count && graph.feature_count == spec.feature_count &&
+          graph.input_node_ids.size() == owned_count + graph.halo_count &&
+          graph.edge_offsets.size() == owned_count + 1 &&
+          graph.edge_sources.size() == graph.edge_offsets.back() &&
+          graph.features.size() == (spec.schema.is_typed() ? 0 : owned_count * spec.feature_count) &&
+          graph.type_features.size() == spec.schema.node_types.size() &&
+          graph.targets.splits.size() == owned_count,
+      "the arrays of the LocalGraph have the documented sizes");
   if (spec.program) {
     return make_program_model(spec, graph, exchange, pool);
   }

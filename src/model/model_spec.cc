@@ -55,7 +55,7 @@ uint32_t get_node_output_width(const ModelSpec& spec) {
 
 void validate_model_spec(const ModelSpec& spec) {
   const JobConfig& config = spec.config;
-  if (count_model_inputs(spec) == 0 || spec.output_count == 0) {
+  if ((count_model_inputs(spec) == 0 && !spec.schema.is_typed()) || spec.output_count == 0) {
     throw_error(ErrorCode::kInvalidArgument,
                 "feature_count is {} and output_count is {}, expected at least 1 each", spec.feature_count,
                 spec.output_count);
@@ -67,6 +67,7 @@ void validate_model_spec(const ModelSpec& spec) {
   if (spec.program && is_whitened(config)) {
     throw_error(ErrorCode::kInvalidArgument, "optimizer whitened does not support {}; use adam or adamw",
                 is_captured(config)                              ? "a captured model"
+                : spec.schema.is_typed()                         ? "a typed graph"
                 : spec.series                                    ? "forecasting"
                 : config.node_embeddings > 0                     ? "node_embeddings"
                 : config.pre_norm                                ? "pre_norm"

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "common/graph_schema.h"
 #include "common/job_config.h"
 #include "common/series.h"
 #include "common/standardization.h"
@@ -53,6 +54,8 @@ struct ModelSpec {
   // Null for a model that consists of Layers; see program_spec.h.
   std::shared_ptr<const program::CompiledProgram> program;
   bool recomputes_activations = false;  // see enable_recomputation
+  // If it is typed, feature_count is the sum over its node types, and the model is a program.
+  GraphSchema schema;
 };
 
 // The same model with the same results, in less memory and more time, unless config.recompute_activations is

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "common/large_vector.h"
 #include "model/program_runner.h"
@@ -14,7 +15,8 @@ class NodeEmbeddingInput {
   // The arguments must outlive it.
   NodeEmbeddingInput(const ModelSpec& spec, ProgramRunner& runner);
 
-  std::span<const InputNodeId> get_nodes() const { return runner_.get_input_node_ids(); }
+  // The owned nodes, one type after the other.
+  std::span<const InputNodeId> get_nodes() const { return nodes_; }
 
   // Later passes use these values.
   void load_values(std::span<const float> values);
@@ -33,6 +35,8 @@ class NodeEmbeddingInput {
   const program::CompiledProgram& program_;
   ProgramRunner& runner_;
   size_t width_;
+  LargeVector<InputNodeId> nodes_;
+  std::vector<RowRange> type_rows_;  // by node type, its indices in nodes_
   LargeVector<float> gradient_;
 };
 

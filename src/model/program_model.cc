@@ -70,6 +70,9 @@ class ProgramModel final : public Model {
       load_node_input(opcode, graph.targets);
     }
     decoder_ = make_pair_decoder(spec_, graph, exchange, pool);
+    if (decoder_ && spec.schema.is_typed()) {
+      fill_with_zeros(decoder_->get_embeddings());  // The other node types have none.
+    }
     loss_ = decoder_ ? nullptr : make_loss(spec_, std::move(graph.targets), training_rows_, exchange);
   }
 
@@ -108,7 +111,11 @@ class ProgramModel final : public Model {
     runner_.run_pass(schedule, std::array{hash_keys(spec_.config.seed, 0)}, {boundary});
     const MatrixView all_scores = runner_.get_output(schedule, program_.evaluation.scores);
     if (decoder_) {
-      copy_owned_rows(all_scores, decoder_->get_embeddings());
+      for (const program::ValueId id : {program_.evaluation.scores, program_.evaluation.source_scores}) {
+        if (id != kNoValue) {
+          load_embeddings(program_.graph[id].type.get_node_type(), runner_.get_output(schedule, id));
+        }
+      }
       return decoder_->evaluate_pairs(weights, boundary, outputs, ranked_scores);
     }
     const auto owned_count = static_cast<LocalRowId>(splits_.size());
@@ -142,9 +149,11 @@ class ProgramModel final : public Model {
     double loss = 0;
     graph.runner.load_weights(weights);
     graph.runner.run_pass(schedule, std::array{hash_keys(spec_.config.seed, step)}, boundary,
-                          [&](const MatrixView& rows, size_t /*instance_index*/) {
-                            loss = decoder_ ? apply_pair_loss(graph, rows, weights, step, boundary.fresh)
-                                            : apply_task_loss(graph, rows);
+                          [&](const program::Collective& scores) {
+                            loss = !decoder_  ? apply_task_loss(graph, scores.rows[0])
+                                   : batches_ ? apply_field_pair_loss(graph, scores.rows[0], weights, step,
+                                                                      boundary.fresh)
+                                              : apply_pair_loss(scores, weights, step, boundary.fresh);
                           });
     std::ranges::fill(gradient, 0);
     if (decoder_) {
@@ -194,21 +203,34 @@ class ProgramModel final : public Model {
     }
   }
 
-  void copy_owned_rows(const MatrixView& source, const MatrixView& destination) {
+  // The decoder has a row for each owned node of any type.
+  void load_embeddings(NodeTypeId type, const MatrixView& embeddings) {
     scheduler_.run_tiles({0, static_cast<LocalRowId>(splits_.size())}, [&](const Tile& tile) {
-      copy_rows(source.get_rows(tile.get_rows()), destination.get_rows(tile.get_rows()));
+      runner_.get_typed_rows().copy_to_tile(type, embeddings, tile.get_rows(),
+                                            decoder_->get_embeddings().get_rows(tile.get_rows()));
     });
   }
 
   // Replaces the owned rows of `embeddings` with their gradient.
-  double apply_pair_loss(const TrainingGraph& graph, const MatrixView& embeddings,
-                         std::span<const float> weights, Step step, FreshBoundary& boundary) {
-    if (!batches_) {
-      copy_owned_rows(embeddings, decoder_->get_embeddings());
-      const double loss = decoder_->compute_gradient(weights, step, boundary);
-      copy_owned_rows(decoder_->get_embedding_gradients(), embeddings);
-      return loss;
+  double apply_pair_loss(const program::Collective& embeddings, std::span<const float> weights, Step step,
+                         FreshBoundary& boundary) {
+    for (size_t index = 0; index < embeddings.rows.size(); ++index) {
+      load_embeddings(embeddings.node_types[index], embeddings.rows[index]);
     }
+    const double loss = decoder_->compute_gradient(weights, step, boundary);
+    scheduler_.run_tiles({0, static_cast<LocalRowId>(splits_.size())}, [&](const Tile& tile) {
+      for (size_t index = 0; index < embeddings.rows.size(); ++index) {
+        runner_.get_typed_rows().copy_from_tile(
+            embeddings.node_types[index], embeddings.rows[index], tile.get_rows(),
+            decoder_->get_embedding_gradients().get_rows(tile.get_rows()));
+      }
+    });
+    return loss;
+  }
+
+  // The same for the receptive field of a batch.
+  double apply_field_pair_loss(const TrainingGraph& graph, const MatrixView& embeddings,
+                               std::span<const float> weights, Step step, FreshBoundary& boundary) {
     const MatrixView targets = embeddings.get_rows({0, static_cast<LocalRowId>(graph.training_rows.size())});
     if (targets.row_count > 0) {
       copy_rows(targets, decoder_->get_embeddings(), {.destination_rows = graph.partition_rows.data()});
@@ -285,6 +307,7 @@ std::unique_ptr<Model> make_program_model(const ModelSpec& spec, LocalGraph& gra
   if (spec.series) {
     return make_forecast_model(spec, graph, exchange, pool);
   }
+  select_target_type(spec, graph);
   return std::make_unique<ProgramModel>(spec, graph, exchange, pool);
 }
 

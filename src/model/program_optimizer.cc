@@ -28,7 +28,7 @@ class ProgramOptimizer final : public Optimizer {
   OptimizerTraits get_traits() const override { return optimizer_->get_traits(); }
 
   size_t get_statistic_count(Step /*step*/) const override {
-    return program_->node_embedding_gradient != program::kNoValue ? 1 : 0;
+    return program_->node_embedding_gradients.empty() ? 0 : 1;
   }
 
   void apply_update(const ReducedSums& sums, OptimizerState& state, std::span<float> weights) const override {

@@ -17,20 +17,18 @@ ProgramRounds::ProgramRounds(const program::ValueGraph& graph, const program::Sc
   }
   std::map<int64_t, RowContent> derivative_contents;  // by point
   for (const program::Stage& stage : schedule.stages) {
-    for (const program::Instruction& instruction : stage.instructions) {
-      const program::Value& value = graph[instruction.value];
-      const bool has_maxima = value.opcode == Opcode::kReturnMaxima;
-      if (!has_maxima && value.opcode != Opcode::kFetchHalo && value.opcode != Opcode::kReturnSums) {
-        continue;
-      }
-      if (const auto entry = exchanges_.find(&value); entry != exchanges_.end()) {
-        entry->second.is_repeated = true;
-        continue;
-      }
-      const auto [point, is_first] = derivative_contents.emplace(
-          value.get_integer(0), has_maxima ? RowContent::kExactValues : RowContent::kGradients);
-      exchanges_[&value].content = is_first && !has_maxima ? RowContent::kEmbeddings : point->second;
+    const program::Value& value = graph[stage.instructions[0].value];
+    const bool has_maxima = value.opcode == Opcode::kReturnMaxima;
+    if (!has_maxima && value.opcode != Opcode::kFetchHalo && value.opcode != Opcode::kReturnSums) {
+      continue;
     }
+    if (const auto entry = exchanges_.find(&value); entry != exchanges_.end()) {
+      entry->second.is_repeated = true;
+      continue;
+    }
+    const auto [point, is_first] = derivative_contents.emplace(
+        value.get_integer(0), has_maxima ? RowContent::kExactValues : RowContent::kGradients);
+    exchanges_[&value].content = is_first && !has_maxima ? RowContent::kEmbeddings : point->second;
   }
 }
 

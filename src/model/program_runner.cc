@@ -16,18 +16,15 @@ using program::Opcode;
 using program::ValueId;
 
 program::PartitionGraph take_partition_graph(const ModelSpec& spec, LocalGraph& graph,
+                                             const TypedRows& typed_rows,
                                              const program::RowsByDepth& rows_by_depth) {
   validate_index_inputs(spec, graph);
   select_edge_weights(spec, graph);
-  return {graph.halo_count,
-          std::move(graph.input_node_ids),
-          {std::move(graph.edge_offsets), std::move(graph.edge_sources), std::move(graph.edge_weights)},
-          uses_edge_features(spec) ? spec.edge_feature_count : 0,
-          std::move(graph.edge_features),
-          rows_by_depth};
+  return typed_rows.take_partition_graph(spec, graph, rows_by_depth);
 }
 
-program::PartitionGraph take_field_graph(const ModelSpec& spec, ReceptiveField& field) {
+program::PartitionGraph take_field_graph(const ModelSpec& spec, ReceptiveField& field,
+                                         const TypedRows& typed_rows) {
   LocalGraph& graph = field.graph;
   program::RowsByDepth rows_by_depth;
   for (const ReceptiveField::Level& level : field.levels) {
@@ -36,12 +33,9 @@ program::PartitionGraph take_field_graph(const ModelSpec& spec, ReceptiveField& 
   }
   // The executor has no limit for such depths.
   rows_by_depth.resize(std::min<size_t>(rows_by_depth.size(), program::kUnlimitedDepth));
-  return {graph.halo_count,
-          std::move(graph.input_node_ids),
-          std::move(field.edges),
-          uses_edge_features(spec) ? spec.edge_feature_count : 0,
-          std::move(graph.edge_features),
-          std::move(rows_by_depth)};
+  program::PartitionGraph result = typed_rows.take_partition_graph(spec, graph, rows_by_depth);
+  result.relations[0].in_edges = std::move(field.edges);
+  return result;
 }
 
 template <typename Exchange>
@@ -84,9 +78,11 @@ ProgramRunner::ProgramRunner(const ModelSpec& spec, LocalGraph& graph, StaticExc
       layouts_(get_encoder_layouts(spec)),
       owns_first_node_(std::ranges::count(std::span(graph.input_node_ids).first(graph.owned_count), 0) > 0),
       scheduler_(spec, graph.owned_count, pool),
-      exchange_(graph, rows_by_depth, scheduler_),
+      typed_rows_(spec.schema, graph),
+      exchange_(graph, typed_rows_, rows_by_depth, scheduler_),
       loss_masks_(exchange_.make_full_masks()),
-      executor_(program_, take_partition_graph(spec, graph, rows_by_depth), spec.config.steps != 0, pool) {
+      executor_(program_, take_partition_graph(spec, graph, typed_rows_, rows_by_depth),
+                spec.config.steps != 0, pool) {
   for (const ValueId id : program_.list_used_values(spec.config.steps != 0)) {
     if (const program::Value& value = program_.graph[id]; get_access(value) == program::Access::kInput) {
       inputs_.push_back(id);
@@ -97,11 +93,10 @@ ProgramRunner::ProgramRunner(const ModelSpec& spec, LocalGraph& graph, StaticExc
   }
   graph.release_features();
   executor_.run_schedule(program_.setup_schedule, std::array<uint64_t, 1>(),
-                         [&](const program::Value& value, std::span<const MatrixView> rows,
-                             program::Depth /*depth*/, const program::RunLocalWork& /*run_local_work*/) {
-                           value.opcode == Opcode::kSumPartitions
-                               ? sum_global_value(value, rows, exchange)
-                               : exchange_.exchange_static_rows(value, rows[0], exchange);
+                         [&](const program::Collective& collective) {
+                           collective.value.opcode == Opcode::kSumPartitions
+                               ? sum_global_value(collective.value, collective.rows, exchange)
+                               : exchange_.exchange_static_rows(collective, exchange);
                          });
 }
 
@@ -111,8 +106,10 @@ ProgramRunner::ProgramRunner(const ProgramRunner& partition_runner, ReceptiveFie
       layouts_(partition_runner.layouts_),
       owns_first_node_(partition_runner.owns_first_node_),
       scheduler_(spec_, field.graph.owned_count, partition_runner.scheduler_.get_pool()),
-      exchange_(field, scheduler_),
-      executor_(program_, take_field_graph(spec_, field), /*has_training=*/true, scheduler_.get_pool()),
+      typed_rows_(GraphSchema(), field.graph),
+      exchange_(field, typed_rows_, scheduler_),
+      executor_(program_, take_field_graph(spec_, field, typed_rows_), /*has_training=*/true,
+                scheduler_.get_pool()),
       inputs_(partition_runner.inputs_) {
   executor_.copy_setup(partition_runner.executor_, field.graph.partition_rows);
 }
@@ -125,18 +122,27 @@ void ProgramRunner::add_instance() {
 void ProgramRunner::load_node_input(ValueId id, const LocalGraph& graph) {
   const program::Value& input = program_.graph[id];
   const MatrixView rows = executor_.get_rows(program_.setup_schedule, id);
-  scheduler_.run_tiles({0, graph.owned_count}, [&](const Tile& tile) {
+  const NodeTypeId type = input.type.get_node_type();
+  const LargeVector<LocalRowId> feature_rows = typed_rows_.is_typed() && input.opcode == Opcode::kFeatures
+                                                   ? typed_rows_.list_feature_rows(type, graph)
+                                                   : LargeVector<LocalRowId>();
+  scheduler_.run_tiles({0, typed_rows_.get_owned_count(type)}, [&](const Tile& tile) {
     const RowRange range = tile.get_rows();
     fill_with_zeros(rows.get_rows(range));
     for (LocalRowId row = range.begin; input.opcode == Opcode::kFeatures && row < range.end; ++row) {
-      std::copy_n(graph.get_features(row).begin(), input.width, rows.get_row(row));
+      std::copy_n(feature_rows.empty() ? graph.get_features(row).data()
+                                       : &graph.type_features[type][size_t{feature_rows[row]} * input.width],
+                  input.width, rows.get_row(row));
     }
   });
 }
 
-std::optional<MatrixView> ProgramRunner::find_input(Opcode opcode, size_t instance_index) const {
-  const auto id =
-      std::ranges::find(inputs_, opcode, [&](ValueId input) { return program_.graph[input].opcode; });
+std::optional<MatrixView> ProgramRunner::find_input(Opcode opcode, size_t instance_index,
+                                                    std::optional<NodeTypeId> type) const {
+  const auto id = std::ranges::find_if(inputs_, [&](ValueId input) {
+    const program::Value& value = program_.graph[input];
+    return value.opcode == opcode && (!type || value.type.get_node_type() == type);
+  });
   return id == inputs_.end()
              ? std::nullopt
              : std::optional(executor_.get_rows(program_.setup_schedule, *id, instance_index));
@@ -158,27 +164,22 @@ void ProgramRunner::run_pass(const program::Schedule& schedule, std::span<const 
                              const Boundary& boundary, const ApplyLoss& apply_loss) {
   std::set<const program::Value*> exchanged_values;
   ProgramRounds rounds(program_.graph, schedule, boundary.fresh);
-  executor_.run_schedule(
-      schedule, dropout_seeds,
-      [&](const program::Value& value, std::span<const MatrixView> rows, program::Depth depth,
-          const program::RunLocalWork& run_local_work) {
-        if (value.opcode == Opcode::kTaskLossGradient) {
-          for (size_t instance = 0; instance < rows.size(); ++instance) {
-            apply_loss(rows[instance], instance);
-          }
-        } else if (value.opcode == Opcode::kSumWindows) {
-          sum_instances(value, rows);
-        } else if (value.opcode == Opcode::kSumPartitions) {
-          sum_global_value(value, rows, boundary.fresh);
-        } else if (boundary.stale != nullptr && !exchanged_values.insert(&value).second) {
-          exchange_.read_cached_rows(static_cast<int>(value.get_integer(0)), rows[0], *boundary.stale,
-                                     spec_.config.hidden);
-        } else if (boundary.stale != nullptr) {
-          exchange_.exchange_cached_rows(value, rows[0], *boundary.stale, spec_.config.hidden);
-        } else {
-          exchange_.exchange_fresh_rows(value, rows, depth, rounds.select_value(value), run_local_work);
-        }
-      });
+  executor_.run_schedule(schedule, dropout_seeds, [&](const program::Collective& collective) {
+    const program::Value& value = collective.value;
+    if (value.opcode == Opcode::kTaskLossGradient) {
+      apply_loss(collective);
+    } else if (value.opcode == Opcode::kSumWindows) {
+      sum_instances(value, collective.rows);
+    } else if (value.opcode == Opcode::kSumPartitions) {
+      sum_global_value(value, collective.rows, boundary.fresh);
+    } else if (boundary.stale != nullptr && !exchanged_values.insert(&value).second) {
+      exchange_.read_cached_rows(collective, *boundary.stale, spec_.config.hidden);
+    } else if (boundary.stale != nullptr) {
+      exchange_.exchange_cached_rows(collective, *boundary.stale, spec_.config.hidden);
+    } else {
+      exchange_.exchange_fresh_rows(collective, rounds.select_value(value));
+    }
+  });
 }
 
 void ProgramRunner::visit_gradients(

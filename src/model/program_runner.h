@@ -16,8 +16,9 @@ void select_edge_weights(const ModelSpec& spec, LocalGraph& graph);
 
 class ProgramRunner {
  public:
-  // Replaces the targets' rows of the scores with the gradient of the built-in loss.
-  using ApplyLoss = std::function<void(const MatrixView& scores, size_t instance_index)>;
+  // Replaces the targets' rows of the scores with the gradient of the built-in loss. `scores` has a matrix
+  // for each instance or, for pairs of two node types, for each of those.
+  using ApplyLoss = std::function<void(const program::Collective& scores)>;
 
   // A collective call. Takes the edges, node IDs, neighbors and features of `graph`, and runs the set-up. The
   // other node inputs are then 0. `spec` and `pool` must outlive the runner. With `rows_by_depth`, a pass has
@@ -33,13 +34,18 @@ class ProgramRunner {
   void add_instance();
   size_t get_instance_count() const { return instance_count_; }
 
+  // The rows of every input and output are those of its node type.
+  const TypedRows& get_typed_rows() const { return typed_rows_; }
   TileScheduler& get_scheduler() { return scheduler_; }
-  std::span<const InputNodeId> get_input_node_ids() const { return executor_.get_input_node_ids(); }
+  std::span<const InputNodeId> get_input_node_ids(NodeTypeId type) const {
+    return executor_.get_input_node_ids(type);
+  }
   const RowMasks& get_loss_masks() const { return loss_masks_; }
 
   // The memory of an input, whose owned rows the caller may change before any pass. Absent if no pass of the
-  // job reads it.
-  std::optional<MatrixView> find_input(program::Opcode opcode, size_t instance_index = 0) const;
+  // job reads it. `type` is needed only for an input that several node types have.
+  std::optional<MatrixView> find_input(program::Opcode opcode, size_t instance_index = 0,
+                                       std::optional<NodeTypeId> type = {}) const;
 
   // An output of the last pass, which had `schedule`.
   MatrixView get_output(const program::Schedule& schedule, program::ValueId id,
@@ -68,6 +74,7 @@ class ProgramRunner {
   std::vector<TensorLayout> layouts_;
   bool owns_first_node_;
   TileScheduler scheduler_;
+  TypedRows typed_rows_;
   ProgramExchange exchange_;
   RowMasks loss_masks_;
   program::Executor executor_;

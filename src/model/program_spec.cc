@@ -66,7 +66,7 @@ void validate_node_embedding_input(const ModelSpec& spec) {
                 "export it with example_data.node_embeddings of that width, as a parameter of forward",
                 spec.config.node_embeddings, width, get_setting_maximum("node_embeddings"));
   }
-  if (width > 0 && spec.program->node_embedding_gradient == program::kNoValue) {
+  if (width > 0 && spec.program->node_embedding_gradients.empty()) {
     throw_error(ErrorCode::kInvalidArgument, "the captured model's loss has no gradient for node_embeddings");
   }
 }
@@ -79,8 +79,9 @@ void attach_program(ModelSpec& spec) {
     spec.program = std::make_shared<program::CompiledProgram>(
         compile_program(program::parse_program(spec.config.program)));
     derive_settings(spec);
-  } else if (needs_layer_program(spec.config)) {
-    spec.program = std::make_shared<program::CompiledProgram>(compile_program(build_layer_program(spec)));
+  } else if (needs_layer_program(spec.config) || spec.schema.is_typed()) {
+    spec.program = std::make_shared<program::CompiledProgram>(compile_program(
+        build_layer_program(spec), /*exchanges_every_layer=*/spec.schema.is_typed() && !spec.series));
     check_invariant(std::ssize(spec.program->cached_point_widths) == spec.config.layers - 1 || spec.series ||
                         spec.config.node_embeddings > 0,
                     "a built-in program has an exchange point between each two layers");
@@ -92,7 +93,10 @@ void validate_program_spec(const ModelSpec& spec) {
   const JobConfig& config = spec.config;
   validate_operands(program.graph);
   validate_node_embedding_input(spec);
-  require_equal_counts("features", program.get_input_width(Opcode::kFeatures), spec.feature_count);
+  require_equal_types(program.schema, spec.schema);
+  if (!spec.schema.is_typed()) {
+    require_equal_counts("features", program.get_input_width(Opcode::kFeatures), spec.feature_count);
+  }
   require_equal_counts("edge features", program.get_input_width(Opcode::kEdgeFeatures),
                        spec.edge_feature_count);
   if (program.get_input_width(Opcode::kEdgeFeatures) > 0 && !config.edge_features) {

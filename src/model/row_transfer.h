@@ -33,17 +33,20 @@ struct RowTransfer {
   // `run_local_work` while the rows travel, after it has read them and before it changes any.
   void transfer_rows(int point, uint32_t width, std::optional<Reduction> reduction, const MatrixView& rows,
                      FreshBoundary& boundary, TileScheduler& scheduler,
-                     const std::function<void()>& run_local_work = {}) const {
-    transfer_matrices(point, width, reduction, {&rows, 1}, boundary, scheduler, run_local_work);
-  }
-
-  // The same for several matrices in one round.
-  void transfer_matrices(int point, uint32_t width, std::optional<Reduction> reduction,
-                         std::span<const MatrixView> matrices, FreshBoundary& boundary,
-                         TileScheduler& scheduler, const std::function<void()>& run_local_work) const;
+                     const std::function<void()>& run_local_work = {}) const;
 
   TransferSlots halo_slots;
   TransferSlots boundary_slots;
 };
+
+struct TransferredMatrix {
+  const RowTransfer* transfer;
+  MatrixView rows;
+};
+
+// As RowTransfer::transfer_rows, for several matrices in one round. Their transfers have the same neighbors.
+void transfer_matrices(int point, uint32_t width, std::optional<Reduction> reduction,
+                       std::span<const TransferredMatrix> matrices, FreshBoundary& boundary,
+                       TileScheduler& scheduler, const std::function<void()>& run_local_work);
 
 }  // namespace halograph

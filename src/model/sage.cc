@@ -33,10 +33,15 @@ AggregationMatrix make_matrix(CsrMatrix in_edges, const HaloContext& /*halo*/) {
 program::Term build_layer(const LayerBuilder& layer, program::Term rows) {
   const program::Term magnitudes =
       apply_operator(program::Opcode::kLeakyRelu, {layer.read_edge_weights(program::Domain::kEdge)}, {-1});
-  const program::Term messages =
-      gather_endpoint(layer.apply_weight("lin_l", rows), program::Domain::kEdge, program::kSource);
-  const program::Term sums = sum_edges(layer.apply_edge_weights(messages));
-  const program::Term means = scale_columns(sums, invert_nonzero_values(sum_edges(magnitudes)));
+  const auto average_sources = [&](program::Term sources) {
+    const program::Term sums =
+        sum_edges(layer.apply_edge_weights(gather_endpoint(sources, layer.get_edges(), program::kSource)));
+    return scale_columns(sums, invert_nonzero_values(sum_edges(magnitudes)));
+  };
+  // The means of all relations into a node type are the terms of one product, and constant in a first layer.
+  const program::Term means = layer.get_spec().schema.is_typed()
+                                  ? layer.apply_weight("lin_l", average_sources(layer.get_source_rows(rows)))
+                                  : average_sources(layer.apply_weight("lin_l", rows));
   const program::Term output = means + layer.read_tensor("lin_l.bias");
   return output + layer.apply_linear_map("lin_r", rows);
 }
@@ -49,6 +54,7 @@ const Architecture kSageArchitecture = {.name = "sage",
                                         .make_matrix = make_matrix,
                                         .build_layer = build_layer,
                                         .keys = kKeys,
-                                        .has_linear_aggregation = true};
+                                        .has_linear_aggregation = true,
+                                        .source_map_names = {"lin_l"}};
 
 }  // namespace halograph

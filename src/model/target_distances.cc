@@ -123,6 +123,7 @@ void renumber_rows(std::span<const LocalRowId> new_rows, LocalGraph& graph, Thre
   reorder_edge_values(graph, new_rows, offsets, graph.edge_sources, pool);
   reorder_edge_values(graph, new_rows, offsets, graph.edge_weights, pool);
   reorder_edge_values(graph, new_rows, offsets, graph.edge_features, pool);
+  reorder_edge_values(graph, new_rows, offsets, graph.edge_relations, pool);
   graph.edge_offsets = std::move(offsets);
   graph.input_node_ids = std::move(input_node_ids);
   graph.feature_rows = std::move(feature_rows);

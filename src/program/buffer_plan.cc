@@ -50,12 +50,13 @@ size_t assign_scratch_columns(const ValueGraph& graph, Stage& stage) {
 // Counts the remaining reads of each buffer. One without any is free.
 class BufferAllocator {
  public:
-  BufferAllocator(const ValueGraph& graph, Schedule& schedule, std::vector<uint32_t>& widths)
+  BufferAllocator(const ValueGraph& graph, Schedule& schedule, BufferPlan& plan)
       : graph_(graph),
         buffers_(schedule.buffers),
-        widths_(widths),
+        widths_(plan.buffer_widths),
+        types_(plan.buffer_types),
         value_read_counts_(graph.get_value_count(), {0}),
-        buffer_read_counts_(widths.size()) {
+        buffer_read_counts_(widths_.size()) {
     buffers_.assign(graph.get_value_count(), kNoBuffer);
     std::set<ValueId> defined_ids;
     for (const Stage& stage : schedule.stages) {
@@ -87,11 +88,13 @@ class BufferAllocator {
     }
     const uint32_t width = pad_column_count(value.width);
     for (uint32_t buffer = 0; buffer < widths_.size(); ++buffer) {
-      if (widths_[buffer] == width && buffer_read_counts_[buffer] == 0) {
+      if (widths_[buffer] == width && types_[buffer] == value.type.get_node_type() &&
+          buffer_read_counts_[buffer] == 0) {
         return bind_buffer(id, buffer);
       }
     }
     widths_.push_back(width);
+    types_.push_back(value.type.get_node_type());
     buffer_read_counts_.push_back(0);
     bind_buffer(id, widths_.size() - 1);
   }
@@ -115,6 +118,7 @@ class BufferAllocator {
   const ValueGraph& graph_;
   std::vector<uint32_t>& buffers_;
   std::vector<uint32_t>& widths_;
+  std::vector<NodeTypeId>& types_;
   // By ID, for each remaining time that the schedule stores the value.
   std::vector<std::vector<uint32_t>> value_read_counts_;
   std::vector<uint32_t> buffer_read_counts_;
@@ -123,7 +127,7 @@ class BufferAllocator {
 }  // namespace
 
 void assign_buffers(const ValueGraph& graph, const Schedule* setup, Schedule& schedule, BufferPlan& plan) {
-  BufferAllocator allocator(graph, schedule, plan.buffer_widths);
+  BufferAllocator allocator(graph, schedule, plan);
   if (setup != nullptr) {
     for (const ValueId id : setup->outputs) {
       if (setup->buffers[id] != kNoBuffer) {

@@ -9,8 +9,9 @@ namespace halograph::program {
 
 // The memory of the schedules that have been added. They run one at a time.
 struct BufferPlan {
-  // The padded width of each buffer, which has a row for each owned node and each halo node.
+  // The padded width of each buffer, which has a row for each owned node and each halo node of its type.
   std::vector<uint32_t> buffer_widths;
+  std::vector<NodeTypeId> buffer_types;
   // Of one thread, for each row of a tile.
   size_t scratch_column_count = 0;
 };

@@ -21,18 +21,32 @@ enum RootIndex : uint8_t {
   kEvaluationLosses,
   kEmbeddings,
   kAllScores,
+  kEvaluationSourceScores,
   kTrainingScores,
+  kTrainingSourceScores,
   kTrainingLosses,
   kFirstUpdate
 };
 
 // The loss is the weighted mean of `losses` over the training nodes or, without those, the job's built-in
 // loss.
-std::vector<ValueId> add_loss_gradients(Term scores, Term losses, std::span<const Tensor> tensors) {
-  if (!losses) {
-    return add_gradients(scores, apply_operator(Opcode::kTaskLossGradient, {scores}), tensors);
+std::vector<ValueId> add_loss_gradients(ValueGraph& graph, std::span<ValueId> roots,
+                                        std::span<const Tensor> tensors) {
+  const Term losses = {&graph, roots[kTrainingLosses]};
+  std::vector<OutputGradient> outputs;
+  for (const RootIndex index : {kTrainingScores, kTrainingSourceScores}) {
+    if (const Term scores = {&graph, std::exchange(roots[index], kNoValue)}; scores && !losses) {
+      outputs.push_back({scores, apply_operator(Opcode::kTaskLossGradient, {scores})});
+      // The loss needs the scores of both node types, even if only one has a gradient.
+      roots[index] = roots[kEvaluationSourceScores] == kNoValue ? kNoValue : outputs.back().gradient.id;
+    }
   }
-  return add_gradients(losses, add_term(*losses.graph, {Opcode::kTrainingShares, Domain::kNode}), tensors);
+  if (losses) {
+    outputs.push_back({losses, add_term(graph, {.opcode = Opcode::kTrainingShares,
+                                                .domain = Domain::kNode,
+                                                .type = losses->type})});
+  }
+  return add_gradients(outputs, tensors);
 }
 
 // A StaleBoundary needs each point's rows in ascending order, and then each one's gradients in descending
@@ -60,11 +74,16 @@ std::vector<uint32_t> list_cached_point_widths(const ValueGraph& graph, const Sc
 
 void validate_values(const CompiledProgram& program) {
   const ValueGraph& graph = program.graph;
-  std::map<Opcode, uint32_t> input_widths;
+  std::map<std::pair<Opcode, RowType>, uint32_t> input_widths;
   for (ValueId id = 0; id < graph.get_value_count(); ++id) {
     if (const Value& value = graph[id];
         value.inputs.empty() && value.domain != Domain::kGlobal &&
-        input_widths.emplace(value.opcode, value.width).first->second != value.width) {
+        // The node embeddings of all types are rows of one table.
+        input_widths
+                .emplace(
+                    std::pair(value.opcode, value.opcode == Opcode::kNodeEmbeddings ? RowType() : value.type),
+                    value.width)
+                .first->second != value.width) {
       throw_error(ErrorCode::kInvalidArgument, "the program reads {} with two different widths",
                   get_operator(value.opcode).name);
     }
@@ -92,33 +111,37 @@ std::vector<ValueId> CompiledProgram::list_used_values(bool has_training) const 
   return graph.list_dependencies(roots);
 }
 
-CompiledProgram compile_program(Program source) {
+CompiledProgram compile_program(Program source, bool exchanges_every_layer) {
   CompiledProgram program{std::move(source)};
   program.has_probability_scores |= is_probability(program.graph, program.evaluation.scores);
   program.index_inputs = find_index_inputs(program);
-  std::vector<ValueId> roots = {program.evaluation.scores,     program.evaluation.losses,
-                                program.evaluation.embeddings, program.evaluation.all_scores,
-                                program.training.scores,       program.training.losses};
+  std::vector<ValueId> roots = {program.evaluation.scores,        program.evaluation.losses,
+                                program.evaluation.embeddings,    program.evaluation.all_scores,
+                                program.evaluation.source_scores, program.training.scores,
+                                program.training.source_scores,   program.training.losses};
   std::ranges::transform(program.tensors, std::back_inserter(roots), &Tensor::update);
 
   const ValueGraph hoisted = hoist_edge_values(program.graph, roots);
   ValueGraph partitioned;
-  place_exchanges(hoisted, std::span(roots).subspan(kTrainingScores), partitioned);
-  place_exchanges(hoisted, std::span(roots).first(kTrainingScores), partitioned);
+  place_exchanges(hoisted, std::span(roots).subspan(kTrainingScores), partitioned, exchanges_every_layer);
+  place_exchanges(hoisted, std::span(roots).first(kTrainingScores), partitioned, exchanges_every_layer);
   partitioned = narrow_edge_sums(partitioned, roots);
-  std::ranges::copy(add_loss_gradients({&partitioned, std::exchange(roots[kTrainingScores], kNoValue)},
-                                       {&partitioned, roots[kTrainingLosses]}, program.tensors),
-                    std::back_inserter(roots));
+  // The weights of an untyped program's earlier jobs depend on the order of its sums.
+  if (program.schema.is_typed()) {
+    partitioned = merge_linear_maps(partitioned, roots);
+  }
+  std::ranges::copy(add_loss_gradients(partitioned, roots, program.tensors), std::back_inserter(roots));
   program.graph = fuse_operators(partitioned, roots);
 
   program.evaluation = {roots[kEvaluationScores], roots[kEvaluationLosses], roots[kEmbeddings],
-                        roots[kAllScores]};
+                        roots[kAllScores], roots[kEvaluationSourceScores]};
   program.training = {.losses = roots[kTrainingLosses]};
   for (size_t index = 0; index < program.tensors.size(); ++index) {
     program.tensors[index].update = roots[kFirstUpdate + index];
     program.gradients.push_back(roots[kFirstUpdate + program.tensors.size() + index]);
   }
-  program.node_embedding_gradient = roots.back();
+  program.node_embedding_gradients.assign(roots.begin() + kFirstUpdate + 2 * std::ssize(program.tensors),
+                                          roots.end());
   validate_values(program);
 
   const ValueGraph& graph = program.graph;

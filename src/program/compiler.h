@@ -13,8 +13,8 @@ namespace halograph::program {
 struct CompiledProgram : Program {
   // By tensor, one partition's share of its gradient, or kNoValue if it has none.
   std::vector<ValueId> gradients;
-  // The whole gradient of the owned nodes' embeddings, or kNoValue.
-  ValueId node_embedding_gradient = kNoValue;
+  // The whole gradient of the owned nodes' embeddings, for each node type that has one.
+  std::vector<ValueId> node_embedding_gradients;
 
   Schedule setup_schedule;
   Schedule evaluation_schedule;
@@ -36,7 +36,8 @@ struct CompiledProgram : Program {
   std::vector<ValueId> list_used_values(bool has_training) const;
 };
 
-// Throws kInvalidArgument for a program beyond the limits.
-CompiledProgram compile_program(Program source);
+// Throws kInvalidArgument for a program beyond the limits. With `exchanges_every_layer`, a partition fetches
+// the halo rows of a first layer even if it could compute them from static aggregates.
+CompiledProgram compile_program(Program source, bool exchanges_every_layer = false);
 
 }  // namespace halograph::program

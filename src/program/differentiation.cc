@@ -37,11 +37,15 @@ void accumulate_gradient(const Derivation& derivation, Term& sum) {
 
 }  // namespace
 
-std::vector<ValueId> add_gradients(Term output, Term output_gradient, std::span<const Tensor> tensors) {
+std::vector<ValueId> add_gradients(std::span<const OutputGradient> outputs, std::span<const Tensor> tensors) {
+  const Term output =
+      std::ranges::max(outputs, {}, [](const OutputGradient& entry) { return entry.output.id; }).output;
   const std::vector<bool> is_trainable = find_trainable_values(output, tensors);
-  std::vector<ValueId> tensor_gradients(tensors.size() + 1, kNoValue);
+  std::vector<ValueId> tensor_gradients(tensors.size(), kNoValue);
   std::vector<Term> gradients(output.id + 1);
-  gradients[output.id] = is_trainable[output.id] ? output_gradient : Term();
+  for (const auto& [term, gradient] : outputs) {
+    gradients[term.id] = is_trainable[term.id] ? gradient : Term();
+  }
   for (ValueId id = output.id + 1; id-- > 0;) {
     const Term result = {output.graph, id};
     if (!gradients[id]) {
@@ -50,7 +54,7 @@ std::vector<ValueId> add_gradients(Term output, Term output_gradient, std::span<
     if (result->opcode == Opcode::kTensor) {
       tensor_gradients[result->get_integer(0)] = gradients[id].id;
     } else if (result->opcode == Opcode::kNodeEmbeddings) {
-      tensor_gradients.back() = gradients[id].id;
+      tensor_gradients.push_back(gradients[id].id);
     }
     for (size_t index = 0; index < result->inputs.size(); ++index) {
       if (const ValueId input = result->inputs[index]; is_trainable[input]) {

@@ -8,8 +8,14 @@
 
 namespace halograph::program {
 
-// Returns the gradient of each of `tensors` and then that of the node embeddings, given that of `output`. It
-// is kNoValue for one that is not trainable, or that has no differentiable path to `output`.
-std::vector<ValueId> add_gradients(Term output, Term output_gradient, std::span<const Tensor> tensors);
+struct OutputGradient {
+  Term output;
+  Term gradient;
+};
+
+// Returns the gradient of each of `tensors`, given those of `outputs`. It is kNoValue for a tensor that is
+// not trainable, or that has no differentiable path to an output. The gradients of the node embeddings
+// follow, for each node type that has one.
+std::vector<ValueId> add_gradients(std::span<const OutputGradient> outputs, std::span<const Tensor> tensors);
 
 }  // namespace halograph::program

@@ -9,48 +9,63 @@
 namespace halograph::program {
 namespace {
 
-// Owned rows are divided into ranges with equal numbers of in-edges. A halo row joins one of its readers.
-std::vector<uint16_t> assign_chunks(const PartitionGraph& graph, uint32_t chunk_count) {
-  const CsrMatrix& edges = graph.in_edges;
-  const LocalRowId owned_count = edges.get_row_count();
-  std::vector<uint16_t> chunks(owned_count + graph.halo_count);
-  for (LocalRowId row = 0; row < owned_count; ++row) {
+bool has_one_node_type(const PartitionEdges& edges) {
+  return edges.type.endpoint_types[kSource] == edges.type.endpoint_types[kDestination];
+}
+
+// By endpoint, the chunk of each row. The destinations are divided into ranges with equal numbers of
+// in-edges. A source that is not one of them joins one of its readers.
+std::array<std::vector<uint16_t>, 2> assign_chunks(const PartitionEdges& relation, LocalRowId source_count,
+                                                   uint32_t chunk_count) {
+  const CsrMatrix& edges = relation.in_edges;
+  const LocalRowId shared_count = has_one_node_type(relation) ? edges.get_row_count() : 0;
+  std::vector<uint16_t> source_chunks(source_count);
+  std::vector<uint16_t> chunks(edges.get_row_count());
+  for (LocalRowId row = 0; row < chunks.size(); ++row) {
     chunks[row] = edges.offsets[row] * chunk_count / (edges.columns.size() + 1);
     for (EdgeIndex edge = edges.offsets[row]; edge < edges.offsets[row + 1]; ++edge) {
-      if (edges.columns[edge] >= owned_count) {
-        chunks[edges.columns[edge]] = chunks[row];
+      if (edges.columns[edge] >= shared_count) {
+        source_chunks[edges.columns[edge]] = chunks[row];
       }
     }
   }
-  return chunks;
+  std::copy_n(chunks.begin(), shared_count, source_chunks.begin());
+  return {std::move(source_chunks), std::move(chunks)};
 }
 
 struct ListedEdge {
-  EdgeIndex index = 0;  // in PartitionGraph::in_edges
+  EdgeIndex index = 0;  // in PartitionEdges::in_edges
   LocalRowId source = 0;
   LocalRowId destination = 0;
   uint32_t duplicate_index = 0;
+  bool is_loop = false;
 };
 
 template <typename Visitor>
-void visit_edges(const CsrMatrix& edges, const Visitor& visit_edge) {
+void visit_edges(const PartitionEdges& relation, const Visitor& visit_edge) {
+  const CsrMatrix& edges = relation.in_edges;
+  const bool may_have_loops = has_one_node_type(relation);
   for (LocalRowId row = 0; row < edges.get_row_count(); ++row) {
     uint32_t duplicate_index = 0;
     for (EdgeIndex edge = edges.offsets[row]; edge < edges.offsets[row + 1]; ++edge) {
       const bool is_duplicate = edge > edges.offsets[row] && edges.columns[edge] == edges.columns[edge - 1];
       duplicate_index = is_duplicate ? duplicate_index + 1 : 0;
-      visit_edge(ListedEdge{edge, edges.columns[edge], row, duplicate_index});
+      visit_edge(ListedEdge{edge, edges.columns[edge], row, duplicate_index,
+                            may_have_loops && edges.columns[edge] == row});
     }
   }
 }
 
 }  // namespace
 
-EdgeList::EdgeList(const PartitionGraph& graph, uint32_t thread_count, bool has_dropout)
-    : feature_count_(graph.edge_feature_count) {
-  const uint32_t chunk_count = choose_chunk_count(graph.in_edges.columns.size(), kMinChunkEdgeCount);
+EdgeList::EdgeList(const PartitionGraph& graph, RelationId relation, uint32_t thread_count, bool has_dropout)
+    : feature_count_(graph.relations[relation].feature_count) {
+  const PartitionEdges& edges = graph.relations[relation];
+  const PartitionNodes& sources = graph.get_endpoint_nodes(relation, kSource);
+  const PartitionNodes& destinations = graph.get_endpoint_nodes(relation, kDestination);
+  const uint32_t chunk_count = choose_chunk_count(edges.in_edges.columns.size(), kMinChunkEdgeCount);
   const uint32_t task_count = std::min(thread_count, chunk_count);
-  const std::vector<uint16_t> chunks = assign_chunks(graph, chunk_count);
+  const std::array chunks = assign_chunks(edges, sources.get_row_count(), chunk_count);
   const auto get_task = [&](uint32_t chunk_index) { return chunk_index * task_count / chunk_count; };
   // The chunks' non-loops, their loops, and for each task its copies of earlier and of later edges.
   std::vector<Section> sections(size_t{2} * (chunk_count + task_count));
@@ -59,12 +74,11 @@ EdgeList::EdgeList(const PartitionGraph& graph, uint32_t thread_count, bool has_
   };
   // Calls visit_entry(edge, section, writes_source) for each edge and each copy.
   const auto visit_entries = [&](const auto& visit_entry) {
-    visit_edges(graph.in_edges, [&](const ListedEdge& edge) {
-      const uint32_t chunk_index = chunks[edge.destination];
-      const uint32_t source_task = get_task(chunks[edge.source]);
+    visit_edges(edges, [&](const ListedEdge& edge) {
+      const uint32_t chunk_index = chunks[kDestination][edge.destination];
+      const uint32_t source_task = get_task(chunks[kSource][edge.source]);
       const bool is_copied = source_task != get_task(chunk_index);
-      visit_entry(edge, sections[(edge.source == edge.destination ? chunk_count : 0) + chunk_index],
-                  !is_copied);
+      visit_entry(edge, sections[(edge.is_loop ? chunk_count : 0) + chunk_index], !is_copied);
       if (is_copied) {
         visit_entry(edge, get_copies(source_task, get_task(chunk_index) > source_task), true);
       }
@@ -83,7 +97,7 @@ EdgeList::EdgeList(const PartitionGraph& graph, uint32_t thread_count, bool has_
   endpoints_[kDestination].resize(capacity, 0);
   source_mask_.resize(capacity, 0);
   dropout_keys_.resize(has_dropout ? capacity : 0, 0);
-  weights_.resize(graph.in_edges.weights.empty() ? 0 : capacity, 0);
+  weights_.resize(edges.in_edges.weights.empty() ? 0 : capacity, 0);
   features_.resize(capacity * feature_count_, 0);
   visit_entries([&](const ListedEdge& edge, Section& section, bool writes_source) {
     const EdgeIndex entry = section.end++;
@@ -91,13 +105,14 @@ EdgeList::EdgeList(const PartitionGraph& graph, uint32_t thread_count, bool has_
     endpoints_[kDestination][entry] = edge.destination;
     source_mask_[entry] = writes_source ? 1 : 0;
     if (has_dropout) {
-      dropout_keys_[entry] = hash_keys(graph.input_node_ids[edge.source],
-                                       graph.input_node_ids[edge.destination], edge.duplicate_index);
+      dropout_keys_[entry] =
+          hash_keys(sources.input_node_ids[edge.source], destinations.input_node_ids[edge.destination],
+                    uint64_t{relation} << 32 | edge.duplicate_index);
     }
     if (!weights_.empty()) {
-      weights_[entry] = graph.in_edges.weights[edge.index];
+      weights_[entry] = edges.in_edges.weights[edge.index];
     }
-    std::copy_n(graph.edge_features.data() + edge.index * feature_count_, feature_count_,
+    std::copy_n(edges.features.data() + edge.index * feature_count_, feature_count_,
                 features_.data() + entry * feature_count_);
   });
 
@@ -133,24 +148,25 @@ RowBlock EdgeList::get_block(const Section& section, EdgeIndex first_edge) const
           .edge_weights = weights_.empty() ? nullptr : &weights_[first_edge]};
 }
 
-CsrMatrix make_adjacency(const PartitionGraph& graph, Domain domain, uint32_t endpoint, bool has_weights,
-                         ThreadPool& pool) {
+CsrMatrix make_adjacency(const PartitionGraph& graph, RelationId relation, Domain domain, uint32_t endpoint,
+                         bool has_weights, ThreadPool& pool) {
+  const CsrMatrix& in_edges = graph.relations[relation].in_edges;
   CsrMatrix matrix;
-  matrix.offsets.assign(graph.in_edges.offsets.size(), 0);
-  matrix.columns.reserve(graph.in_edges.columns.size());
-  matrix.weights.reserve(has_weights ? graph.in_edges.columns.size() : 0);
-  visit_edges(graph.in_edges, [&](const ListedEdge& edge) {
-    if (domain != (edge.source == edge.destination ? Domain::kNonLoop : Domain::kLoop)) {
+  matrix.offsets.assign(in_edges.offsets.size(), 0);
+  matrix.columns.reserve(in_edges.columns.size());
+  matrix.weights.reserve(has_weights ? in_edges.columns.size() : 0);
+  visit_edges(graph.relations[relation], [&](const ListedEdge& edge) {
+    if (domain != (edge.is_loop ? Domain::kNonLoop : Domain::kLoop)) {
       matrix.columns.push_back(edge.source);
       if (has_weights) {
-        matrix.weights.push_back(graph.in_edges.weights[edge.index]);
+        matrix.weights.push_back(in_edges.weights[edge.index]);
       }
       ++matrix.offsets[edge.destination + 1];
     }
   });
   std::partial_sum(matrix.offsets.begin(), matrix.offsets.end(), matrix.offsets.begin());
   if (endpoint == kSource) {
-    return transpose_matrix(matrix, matrix.get_row_count() + graph.halo_count, pool);
+    return transpose_matrix(matrix, graph.get_endpoint_nodes(relation, kSource).get_row_count(), pool);
   }
   return matrix;
 }

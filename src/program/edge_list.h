@@ -1,4 +1,5 @@
-// A partition's edges, divided into tasks that threads can reduce into both endpoints without conflicts.
+// A partition's edges of one relation, divided into tasks that threads can reduce into both endpoints without
+// conflicts.
 //
 // The graph alone determines the chunks, which are ranges of rows, and a task has consecutive chunks. It has
 // the edges into its rows, and a copy of each edge from its rows into another task's. A reduction into the
@@ -16,14 +17,32 @@
 
 namespace halograph::program {
 
-// The graph of one partition. Rows are numbered as in LocalGraph.
-struct PartitionGraph {
-  LocalRowId halo_count = 0;
+// The nodes of one type in a partition. Its owned rows precede its halo.
+struct PartitionNodes {
+  LocalRowId get_row_count() const { return input_node_ids.size(); }
+
+  LocalRowId owned_count = 0;
   LargeVector<InputNodeId> input_node_ids;  // of the owned rows and the halo
-  CsrMatrix in_edges;                       // Duplicate edges are adjacent.
-  uint32_t edge_feature_count = 0;
-  LargeVector<float> edge_features;
-  RowsByDepth rows_by_depth;  // empty if every node is a target
+  LocalRowId interior_begin = 0;            // No neighbor reads an owned row from this one on.
+  RowsByDepth rows_by_depth;                // empty if every node is a target
+};
+
+// The edges of one relation, between the rows of its two node types.
+struct PartitionEdges {
+  RowType type;
+  CsrMatrix in_edges;  // Duplicate edges are adjacent.
+  uint32_t feature_count = 0;
+  LargeVector<float> features;
+};
+
+// The graph of one partition. If it is untyped, its rows are numbered as in LocalGraph.
+struct PartitionGraph {
+  const PartitionNodes& get_endpoint_nodes(RelationId relation, uint32_t endpoint) const {
+    return node_types[relations[relation].type.endpoint_types[endpoint]];
+  }
+
+  std::vector<PartitionNodes> node_types;
+  std::vector<PartitionEdges> relations;
 };
 
 class EdgeList {
@@ -40,7 +59,7 @@ class EdgeList {
   };
 
   EdgeList() = default;
-  EdgeList(const PartitionGraph& graph, uint32_t thread_count, bool has_dropout);
+  EdgeList(const PartitionGraph& graph, RelationId relation, uint32_t thread_count, bool has_dropout);
 
   size_t get_task_count() const { return task_sections_.size(); }
 
@@ -65,7 +84,7 @@ class EdgeList {
 };
 
 // The matrix whose row i has the other endpoints of the edges of `domain` whose `endpoint` is row i.
-CsrMatrix make_adjacency(const PartitionGraph& graph, Domain domain, uint32_t endpoint, bool has_weights,
-                         ThreadPool& pool);
+CsrMatrix make_adjacency(const PartitionGraph& graph, RelationId relation, Domain domain, uint32_t endpoint,
+                         bool has_weights, ThreadPool& pool);
 
 }  // namespace halograph::program

@@ -1,5 +1,6 @@
 #include "program/exchange_placement.h"
 
+#include <bitset>
 #include <ranges>
 
 #include "common/error.h"
@@ -76,14 +77,15 @@ Requirement find_requirement(const ValueGraph& graph, ValueId id, std::span<cons
 
 // Chooses the origins of the halo rows of `target` and of the values from which a reader computes them.
 // `requirements` keeps those of the first IDs, which no choice has changed since.
-void provide_halo_rows(const ValueGraph& graph, ValueId target, std::vector<HaloOrigin>& origins,
-                       std::vector<Requirement>& requirements) {
+void provide_halo_rows(const ValueGraph& graph, ValueId target, const std::vector<bool>& is_withheld,
+                       std::vector<HaloOrigin>& origins, std::vector<Requirement>& requirements) {
   const auto is_missing = [&](ValueId id) {
     return graph[id].domain == Domain::kNode && origins[id] == HaloOrigin::kUnused;
   };
   for (ValueId id = requirements.size(); id <= target; ++id) {
     const bool has_requirement = (is_missing(id) || is_edge_domain(graph[id].domain)) && !graph.is_static(id);
-    requirements.push_back(has_requirement ? find_requirement(graph, id, requirements) : Requirement());
+    requirements.push_back(has_requirement ? find_requirement(graph, id, requirements)
+                                           : Requirement{.value = is_withheld[id] ? id : kNoValue});
   }
   ValueId first_changed_id = requirements.size();
   for (std::vector<ValueId> pending_ids = {target}; !pending_ids.empty();) {
@@ -103,7 +105,24 @@ void provide_halo_rows(const ValueGraph& graph, ValueId target, std::vector<Halo
   requirements.resize(first_changed_id);
 }
 
-std::vector<HaloOrigin> choose_halo_origins(const ValueGraph& graph, std::span<const ValueId> roots) {
+// By ID, whether the value is a static one of nodes that depends on a reduction of edges.
+std::vector<bool> find_static_reductions(const ValueGraph& graph) {
+  std::vector<bool> is_reduction(graph.get_value_count());
+  for (ValueId id = 0; id < graph.get_value_count(); ++id) {
+    const Value& value = graph[id];
+    is_reduction[id] =
+        graph.is_static(id) && value.domain == Domain::kNode &&
+        (get_access(value) == Access::kScatter ||
+         std::ranges::any_of(value.inputs, [&](ValueId input) -> bool { return is_reduction[input]; }));
+  }
+  return is_reduction;
+}
+
+std::vector<HaloOrigin> choose_halo_origins(const ValueGraph& graph, std::span<const ValueId> roots,
+                                            bool exchanges_every_layer) {
+  // The reader of a non-static value computes nothing from these.
+  const std::vector<bool> is_withheld =
+      exchanges_every_layer ? find_static_reductions(graph) : std::vector<bool>(graph.get_value_count());
   std::vector<HaloOrigin> origins(graph.get_value_count());
   std::vector<Requirement> requirements;
   uint32_t source_value_count = 0;
@@ -113,27 +132,60 @@ std::vector<HaloOrigin> choose_halo_origins(const ValueGraph& graph, std::span<c
         throw_error(ErrorCode::kInvalidArgument, "the program gathers more than {} values from source nodes",
                     kMaxSourceValueCount);
       }
-      provide_halo_rows(graph, graph[id].inputs[0], origins, requirements);
+      provide_halo_rows(graph, graph[id].inputs[0], is_withheld, origins, requirements);
     }
   }
   return origins;
 }
 
+class PointAllocator {
+ public:
+  // Returns a point of at least `min_point`.
+  uint32_t allocate_point(Opcode opcode, const Value& rows, uint32_t min_point) {
+    const NodeTypeId type = rows.type.get_node_type();
+    auto point = std::find_if(points_.begin() + min_point, points_.end(), [&](const Point& other) {
+      return opcode == kFetchHalo && other.opcode == opcode && other.width == rows.width &&
+             !other.has_type[type];
+    });
+    point = point != points_.end() ? point : points_.insert(point, {opcode, rows.width});
+    point->has_type[type] = true;
+    return point - points_.begin();
+  }
+
+ private:
+  struct Point {
+    Opcode opcode;
+    uint32_t width;
+    std::bitset<kMaxNodeTypeCount> has_type = {};
+  };
+
+  std::vector<Point> points_;
+};
+
 }  // namespace
 
-void place_exchanges(const ValueGraph& graph, std::span<ValueId> roots, ValueGraph& result) {
-  const std::vector<HaloOrigin> origins = choose_halo_origins(graph, roots);
-  double point_count = 0;
-  const auto exchange_rows = [&](Opcode opcode, Term rows, Domain domain) {
-    return result.is_static(rows.id) ? change_domain(opcode, rows, domain)
-                                     : change_domain(opcode, rows, domain, {point_count++});
-  };
+void place_exchanges(const ValueGraph& graph, std::span<ValueId> roots, ValueGraph& result,
+                     bool exchanges_every_layer) {
+  const std::vector<HaloOrigin> origins = choose_halo_origins(graph, roots, exchanges_every_layer);
+  PointAllocator points;
+  // By ID, one more than the last point on which the value depends.
+  std::vector<uint32_t> point_counts(graph.get_value_count());
   const auto select_owned_rows = [&](ValueId& id) {
     if (id != kNoValue && result[id].domain == Domain::kLocal) {
       id = change_domain(kOwnedRows, {&result, id}, Domain::kNode).id;
     }
   };
   rewrite_values(graph, roots, [&](ValueId id, Value value) {
+    for (const ValueId input : graph[id].inputs) {
+      point_counts[id] = std::max(point_counts[id], point_counts[input]);
+    }
+    const auto exchange_rows = [&](Opcode opcode, Term rows, Domain domain) {
+      if (result.is_static(rows.id)) {
+        return change_domain(opcode, rows, domain);
+      }
+      point_counts[id] = points.allocate_point(opcode, *rows, point_counts[id]) + 1;
+      return change_domain(opcode, rows, domain, {point_counts[id] - 1.0});
+    };
     const bool reduces_to_source = get_access(value) == Access::kScatter && value.get_integer(0) == kSource;
     if (origins[id] == HaloOrigin::kComputed || reduces_to_source) {
       value.domain = Domain::kLocal;

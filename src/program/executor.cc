@@ -114,6 +114,8 @@ class Executor::StageRun {
         graph_(executor.program_.graph),
         schedule_(schedule),
         domain_(stage.domain),
+        nodes_(executor.node_types_[stage.type.get_node_type()]),
+        edges_(executor.edges_[stage.type.relation]),
         dropout_seed_(dropout_seed),
         value_depths_(value_depths),
         depth_(depth) {
@@ -132,15 +134,16 @@ class Executor::StageRun {
     }
   }
 
-  // Runs the chunks of a loop over nodes that do not depend on the exchange of `rows`. run_stage skips them.
-  void run_independent_chunks(const Value& exchange, const MatrixView& rows, LocalRowId interior_begin) {
+  // Runs the chunks of a loop over nodes that do not depend on `exchange`. run_stage skips them.
+  void run_independent_chunks(const Collective& exchange) {
     const bool aggregates_rows = std::ranges::any_of(instructions_, [&](const BoundInstruction& bound) {
-      return bound.gathered_rows != nullptr && bound.gathered_rows->get_view().data == rows.data;
+      return bound.gathered_rows != nullptr &&
+             std::ranges::count(exchange.rows, bound.gathered_rows->get_view().data, &MatrixView::data) > 0;
     });
-    if (exchange.opcode == Opcode::kFetchHalo) {
-      independent_begin_ = aggregates_rows ? executor_.halo_reader_end_ : 0;
+    if (exchange.value.opcode == Opcode::kFetchHalo) {
+      independent_begin_ = aggregates_rows ? nodes_.halo_reader_end : 0;
     } else if (!aggregates_rows) {
-      independent_begin_ = interior_begin;
+      independent_begin_ = nodes_.interior_begin;
     }
     run_node_tiles(/*is_halo=*/false, /*selects_independent_chunks=*/true);
   }
@@ -155,7 +158,7 @@ class Executor::StageRun {
       }
     } else {
       run_tasks_by_numa_node(
-          executor_.pool_, executor_.edges_.get_task_count(),
+          executor_.pool_, edges_.get_task_count(),
           [&](size_t task_index, int thread_index) { run_edges(task_index, thread_index); });
       for (const BoundInstruction& bound : instructions_) {
         if (get_access(*bound.value) == Access::kScatter) {
@@ -221,9 +224,10 @@ class Executor::StageRun {
 
   void restrict_output(const BoundInstruction& bound, bool has_halo, Depth depth) const {
     RowBuffer& buffer = buffers_[bound.instruction.buffer];
-    buffer.restrict_rows(/*is_halo=*/false, executor_.select_rows(/*is_halo=*/false, depth), executor_.pool_);
+    const NodeRows& nodes = executor_.get_nodes(*bound.value);
+    buffer.restrict_rows(/*is_halo=*/false, nodes.select_rows(/*is_halo=*/false, depth), executor_.pool_);
     if (has_halo) {
-      buffer.restrict_rows(/*is_halo=*/true, executor_.select_rows(/*is_halo=*/true, depth), executor_.pool_);
+      buffer.restrict_rows(/*is_halo=*/true, nodes.select_rows(/*is_halo=*/true, depth), executor_.pool_);
     }
   }
 
@@ -231,9 +235,8 @@ class Executor::StageRun {
     std::map<ValueId, Depth> read_depths;
     for (BoundInstruction& bound : std::views::reverse(instructions_)) {
       for (const bool is_halo : {false, true}) {
-        bound.computed_rows[is_halo ? 1 : 0] = executor_.select_rows(is_halo, bound.depth);
-        bound.read_rows[is_halo ? 1 : 0] =
-            executor_.select_rows(is_halo, read_depths[bound.instruction.value]);
+        bound.computed_rows[is_halo ? 1 : 0] = nodes_.select_rows(is_halo, bound.depth);
+        bound.read_rows[is_halo ? 1 : 0] = nodes_.select_rows(is_halo, read_depths[bound.instruction.value]);
       }
       for (const ValueId input : bound.value->inputs) {
         read_depths[input] = std::max(read_depths[input], bound.depth);
@@ -252,9 +255,11 @@ class Executor::StageRun {
     restrict_output(bound, value.domain == Domain::kLocal, depth);
     for (const bool is_halo : {false, true}) {
       if (!is_halo || value.domain == Domain::kLocal) {
-        run_row_ranges(executor_.select_rows(is_halo, depth), executor_.pool_, [&](RowRange chunk_rows) {
-          fill_with_identity(get_reduction(value), value.width, bound.output.rows.get_rows(chunk_rows));
-        });
+        run_row_ranges(executor_.get_nodes(value).select_rows(is_halo, depth), executor_.pool_,
+                       [&](RowRange chunk_rows) {
+                         fill_with_identity(get_reduction(value), value.width,
+                                            bound.output.rows.get_rows(chunk_rows));
+                       });
       }
     }
   }
@@ -323,15 +328,14 @@ class Executor::StageRun {
   }
 
   void run_edges(size_t task_index, int thread_index) const {
-    const EdgeList& edges = executor_.edges_;
-    const RowRange destinations = executor_.select_rows(/*is_halo=*/false, depth_);
-    for (const EdgeList::Section& whole_section : edges.get_sections(task_index)) {
-      const EdgeList::Section section = edges.select_destinations(whole_section, destinations);
+    const RowRange destinations = nodes_.select_rows(/*is_halo=*/false, depth_);
+    for (const EdgeList::Section& whole_section : edges_.get_sections(task_index)) {
+      const EdgeList::Section section = edges_.select_destinations(whole_section, destinations);
       const EdgeIndex end =
           domain_ == Domain::kEdge || domain_ == section.domain ? section.end : section.begin;
       const auto run_blocks = [&] {
         for (EdgeIndex edge = section.begin; edge < end; edge += EdgeList::kBlockEdgeCount) {
-          run_block(edges.get_block(section, edge), thread_index);
+          run_block(edges_.get_block(section, edge), thread_index);
         }
       };
       if (section.chunk) {
@@ -343,8 +347,8 @@ class Executor::StageRun {
   }
 
   void run_node_tiles(bool is_halo, bool selects_independent_chunks = false) const {
-    const RowRange grid = is_halo ? executor_.halo_rows_ : executor_.owned_rows_;
-    const RowRange used_rows = executor_.select_rows(is_halo, depth_);
+    const RowRange grid = nodes_.get_rows(is_halo);
+    const RowRange used_rows = nodes_.select_rows(is_halo, depth_);
     const auto tile_count =
         static_cast<uint32_t>(divide_rounding_up(used_rows.end - grid.begin, kTileRowCount));
     const RowRange all_rows = {used_rows.begin - (used_rows.begin - grid.begin) % kTileRowCount,
@@ -364,7 +368,7 @@ class Executor::StageRun {
           get_prefetch_queue().add_rows(buffer.first.get_rows(next_rows));
         }
       }
-      run_block({rows, is_halo, &executor_.input_node_ids_[rows.begin]}, thread_index);
+      run_block({rows, is_halo, &nodes_.input_node_ids[rows.begin]}, thread_index);
     };
     const uint32_t chunk_count =
         choose_chunk_count(all_rows.get_row_count(), row_sums_.empty() ? kTileRowCount : kMinChunkRowCount);
@@ -432,6 +436,9 @@ class Executor::StageRun {
   const ValueGraph& graph_;
   const Schedule& schedule_;
   Domain domain_;
+  // Those of the loop. A loop over edges has its destinations' nodes.
+  const NodeRows& nodes_;
+  const EdgeList& edges_;
   uint64_t dropout_seed_;
   std::span<const Depth> value_depths_;
   Depth depth_;
@@ -446,16 +453,14 @@ class Executor::StageRun {
 Executor::Executor(const CompiledProgram& program, PartitionGraph graph, bool has_training, ThreadPool& pool)
     : program_(program),
       pool_(pool),
-      owned_rows_{0, graph.in_edges.get_row_count()},
-      halo_rows_{owned_rows_.end, owned_rows_.end + graph.halo_count},
-      rows_by_depth_(graph.rows_by_depth),
+      plan_(has_training ? program.training_plan : program.evaluation_plan),
       instances_(1),
       scratch_(pool.get_thread_count()) {
   validate_operands(program.graph);
   validate_self_loops(program.graph, graph);
   for (const Schedule* schedule : {&program.evaluation_schedule, &program.training_schedule}) {
-    if (!rows_by_depth_.empty()) {
-      depths_[schedule] = compute_row_depths(program.graph, *schedule, program.node_embedding_gradient);
+    if (!graph.node_types[0].rows_by_depth.empty()) {
+      depths_[schedule] = compute_row_depths(program.graph, *schedule, program.node_embedding_gradients);
     }
   }
   Instance& instance = instances_.front();
@@ -471,32 +476,49 @@ Executor::Executor(const CompiledProgram& program, PartitionGraph graph, bool ha
       add_adjacency(graph, value);
     }
   }
-  const CsrMatrix& edges = graph.in_edges;
-  const auto halo_edge = std::find_if(edges.columns.rbegin(), edges.columns.rend(),
-                                      [&](LocalRowId source) { return source >= owned_rows_.end; });
-  halo_reader_end_ =
-      std::ranges::lower_bound(edges.offsets, static_cast<EdgeIndex>(edges.columns.rend() - halo_edge)) -
-      edges.offsets.begin();
-  edges_ = EdgeList(graph, pool.get_thread_count(), has_edge_dropout);
-  input_node_ids_ = std::move(graph.input_node_ids);
-  const BufferPlan& plan = has_training ? program.training_plan : program.evaluation_plan;
-  for (const uint32_t width : plan.buffer_widths) {
-    instance.buffers.emplace_back(std::array{owned_rows_, halo_rows_}, width);
+  node_types_.resize(graph.node_types.size());
+  for (size_t relation = 0; relation < graph.relations.size(); ++relation) {
+    const CsrMatrix& edges = graph.relations[relation].in_edges;
+    const LocalRowId halo_begin = graph.get_endpoint_nodes(relation, kSource).owned_count;
+    const auto halo_edge = std::find_if(edges.columns.rbegin(), edges.columns.rend(),
+                                        [&](LocalRowId source) { return source >= halo_begin; });
+    const auto reader_end =
+        std::ranges::lower_bound(edges.offsets, static_cast<EdgeIndex>(edges.columns.rend() - halo_edge));
+    LocalRowId& halo_reader_end = node_types_[graph.relations[relation].type.get_node_type()].halo_reader_end;
+    halo_reader_end = std::max<LocalRowId>(halo_reader_end, reader_end - edges.offsets.begin());
+    edges_.emplace_back(graph, relation, pool.get_thread_count(), has_edge_dropout);
   }
+  for (size_t type = 0; type < node_types_.size(); ++type) {
+    static_cast<PartitionNodes&>(node_types_[type]) = std::move(graph.node_types[type]);
+  }
+  add_buffers(instance);
   for (LargeVector<float>& scratch : scratch_) {
-    scratch.assign(plan.scratch_column_count * kTileRowCount + kColumnAlignment, 0);
+    scratch.assign(plan_.scratch_column_count * kTileRowCount + kColumnAlignment, 0);
   }
   static_assert(EdgeList::kBlockEdgeCount <= kTileRowCount);
 }
 
+void Executor::add_buffers(Instance& instance) const {
+  for (size_t buffer = 0; buffer < plan_.buffer_widths.size(); ++buffer) {
+    const NodeRows& nodes = node_types_[plan_.buffer_types[buffer]];
+    instance.buffers.emplace_back(
+        std::array{nodes.get_rows(/*is_halo=*/false), nodes.get_rows(/*is_halo=*/true)},
+        plan_.buffer_widths[buffer]);
+  }
+}
+
 void Executor::add_adjacency(const PartitionGraph& graph, const Value& aggregation) {
   const uint32_t endpoint = aggregation.get_integer(0);
-  const CsrMatrix matrix = make_adjacency(graph, static_cast<Domain>(aggregation.get_integer(1)), endpoint,
-                                          aggregation.attributes[2] != 0, pool_);
+  const RelationId relation = aggregation.get_integer(3);
+  const CsrMatrix matrix = make_adjacency(graph, relation, static_cast<Domain>(aggregation.get_integer(1)),
+                                          endpoint, aggregation.attributes[2] != 0, pool_);
+  const PartitionNodes& nodes = graph.get_endpoint_nodes(relation, endpoint);
+  const LocalRowId column_count = graph.get_endpoint_nodes(relation, 1 - endpoint).get_row_count();
   Adjacency& adjacency = adjacencies_[aggregation.attributes];
-  adjacency[0] = SparseMatrix(matrix, owned_rows_, halo_rows_.end, kTileRowCount, pool_);
+  adjacency[0] = SparseMatrix(matrix, {0, nodes.owned_count}, column_count, kTileRowCount, pool_);
   if (endpoint == kSource) {
-    adjacency[1] = SparseMatrix(matrix, halo_rows_, halo_rows_.end, kTileRowCount, pool_);
+    adjacency[1] =
+        SparseMatrix(matrix, {nodes.owned_count, nodes.get_row_count()}, column_count, kTileRowCount, pool_);
   }
 }
 
@@ -510,16 +532,14 @@ MatrixView Executor::get_rows(const Schedule& schedule, ValueId id, size_t insta
 
 void Executor::add_instance() {
   Instance instance{.global_values = instances_.front().global_values};
-  for (const RowBuffer& buffer : instances_.front().buffers) {
-    instance.buffers.emplace_back(std::array{owned_rows_, halo_rows_}, buffer.get_view().column_count);
-  }
+  add_buffers(instance);
   instances_.push_back(std::move(instance));
   const Schedule& setup = program_.setup_schedule;
   for (const ValueId id : setup.outputs) {
     if (const Domain domain = program_.graph[id].domain; domain != Domain::kGlobal) {
       const MatrixView source = get_rows(setup, id);
       const MatrixView destination = get_rows(setup, id, instances_.size() - 1);
-      run_row_ranges({0, (domain == Domain::kLocal ? halo_rows_ : owned_rows_).end}, pool_,
+      run_row_ranges({0, get_nodes(program_.graph[id]).get_rows(domain == Domain::kLocal).end}, pool_,
                      [&](RowRange rows) { copy_rows(source.get_rows(rows), destination.get_rows(rows)); });
     }
   }
@@ -530,7 +550,7 @@ void Executor::copy_setup(const Executor& source, std::span<const LocalRowId> so
   const Schedule& setup = program_.setup_schedule;
   for (const ValueId id : setup.outputs) {
     if (const Domain domain = program_.graph[id].domain; domain != Domain::kGlobal && !source_rows.empty()) {
-      run_row_ranges({0, (domain == Domain::kLocal ? halo_rows_ : owned_rows_).end}, pool_,
+      run_row_ranges({0, node_types_[0].get_rows(/*is_halo=*/domain == Domain::kLocal).end}, pool_,
                      [&](RowRange rows) {
                        copy_rows(source.get_rows(setup, id), get_rows(setup, id).get_rows(rows),
                                  {.source_rows = source_rows.data() + rows.begin});
@@ -539,11 +559,9 @@ void Executor::copy_setup(const Executor& source, std::span<const LocalRowId> so
   }
 }
 
-RowRange Executor::select_rows(bool is_halo, Depth depth) const {
-  if (std::cmp_less(depth, rows_by_depth_.size())) {
-    return rows_by_depth_[depth][is_halo ? 1 : 0];
-  }
-  return is_halo ? halo_rows_ : owned_rows_;
+RowRange Executor::NodeRows::select_rows(bool is_halo, Depth depth) const {
+  return std::cmp_less(depth, rows_by_depth.size()) ? rows_by_depth[depth][is_halo ? 1 : 0]
+                                                    : get_rows(is_halo);
 }
 
 MatrixView Executor::prepare_collective(const Schedule& schedule, ValueId id, Depth depth,
@@ -556,18 +574,19 @@ MatrixView Executor::prepare_collective(const Schedule& schedule, ValueId id, De
     return output;
   }
   RowBuffer& buffer = instances_[instance_index].buffers[schedule.buffers[id]];
+  const NodeRows& nodes = get_nodes(value);
   if (value.opcode == Opcode::kFetchHalo) {
     // It shares the buffer of its input, whose other readers may need more of the owned rows.
-    buffer.restrict_rows(/*is_halo=*/true, select_rows(/*is_halo=*/true, depth), pool_);
+    buffer.restrict_rows(/*is_halo=*/true, nodes.select_rows(/*is_halo=*/true, depth), pool_);
     return output;
   }
   for (const bool is_halo : {false, true}) {
     if (is_halo && program_.graph[value.inputs[0]].domain == Domain::kNode) {
       continue;
     }
-    buffer.restrict_rows(is_halo, select_rows(is_halo, depth), pool_);
+    buffer.restrict_rows(is_halo, nodes.select_rows(is_halo, depth), pool_);
     if (input.data != output.data) {
-      run_row_ranges(select_rows(is_halo, depth), pool_,
+      run_row_ranges(nodes.select_rows(is_halo, depth), pool_,
                      [&](RowRange rows) { copy_rows(input.get_rows(rows), output.get_rows(rows)); });
     }
   }
@@ -593,14 +612,14 @@ void Executor::run_schedule(const Schedule& schedule, std::span<const uint64_t> 
   };
   // Of the first instance, during the preceding exchange.
   std::optional<StageRun> started_run;
-  const auto start_stage = [&](size_t index, ValueId exchange, LocalRowId interior_begin) {
+  const auto start_stage = [&](size_t index, const Collective& exchange) {
     if (index < schedule.stages.size() && schedule.stages[index].domain == Domain::kNode &&
         !is_collective(schedule.stages[index])) {
       assign_buffers(schedule.stages[index]);
       started_run
           .emplace(*this, 0, current, schedule.stages[index], dropout_seeds[0], value_depths,
                    get_stage_depth(index))
-          .run_independent_chunks(program_.graph[exchange], get_rows(current, exchange), interior_begin);
+          .run_independent_chunks(exchange);
     }
   };
   for (size_t index = 0; index < schedule.stages.size(); ++index) {
@@ -608,13 +627,17 @@ void Executor::run_schedule(const Schedule& schedule, std::span<const uint64_t> 
     const Depth depth = get_stage_depth(index);
     assign_buffers(stage);
     if (is_collective(stage)) {
-      const ValueId id = stage.instructions[0].value;
-      std::vector<MatrixView> rows(dropout_seeds.size());
-      for (size_t instance = 0; instance < rows.size(); ++instance) {
-        rows[instance] = prepare_collective(current, id, depth, instance);
+      std::vector<MatrixView> rows;
+      std::vector<NodeTypeId> node_types;
+      for (const Instruction& instruction : stage.instructions) {
+        for (size_t instance = 0; instance < dropout_seeds.size(); ++instance) {
+          rows.push_back(prepare_collective(current, instruction.value, depth, instance));
+          node_types.push_back(program_.graph[instruction.value].type.get_node_type());
+        }
       }
-      run_collective(program_.graph[id], rows, depth,
-                     [&](LocalRowId interior_begin) { start_stage(index + 1, id, interior_begin); });
+      Collective collective{program_.graph[stage.instructions[0].value], rows, node_types, depth};
+      collective.run_local_work = [&] { start_stage(index + 1, collective); };
+      run_collective(collective);
       continue;
     }
     for (size_t instance = 0; instance < dropout_seeds.size(); ++instance) {

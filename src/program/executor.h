@@ -12,20 +12,26 @@
 
 namespace halograph::program {
 
-// Runs the part of the next stage that needs no result of an exchange. No neighbor reads an owned row from
-// `interior_begin` on.
-using RunLocalWork = std::function<void(LocalRowId interior_begin)>;
+// One stage of Access::kCollective.
+struct Collective {
+  // The first of its values. The others differ only in their node type and their input.
+  const Value& value;
+  // For each value, the rows of each instance. Those of a node value include the halo.
+  std::span<const MatrixView> rows;
+  std::span<const NodeTypeId> node_types;  // of `rows`
+  Depth depth = kUnlimitedDepth;           // No row beyond it changes.
+  // Runs the part of the next stage that needs no result of an exchange, which may call it once, between
+  // sending its rows and changing any.
+  std::function<void()> run_local_work = {};
+};
 
 // Results are a function of the arguments, the graph and the instruction set, but not of the thread count.
 class Executor {
  public:
   static constexpr uint32_t kTileRowCount = 64;
 
-  // Computes a value of Access::kCollective in place, in the `rows` of each instance. Those of a node value
-  // include the halo. An exchange may call `run_local_work` once, between sending its rows and changing any.
-  // It changes no row beyond `depth`.
-  using RunCollective = std::function<void(const Value& value, std::span<const MatrixView> rows, Depth depth,
-                                           const RunLocalWork& run_local_work)>;
+  // Computes the values in place.
+  using RunCollective = std::function<void(const Collective& collective)>;
 
   // `program` and `pool` must outlive the executor. Without `has_training`, training_schedule must not run.
   // Throws as validate_self_loops does.
@@ -37,15 +43,16 @@ class Executor {
   MatrixView get_rows(const Schedule& schedule, ValueId id, size_t instance_index = 0) const;
 
   // Of the owned rows.
-  std::span<const InputNodeId> get_input_node_ids() const {
-    return std::span(input_node_ids_).first(owned_rows_.end);
+  std::span<const InputNodeId> get_input_node_ids(NodeTypeId type) const {
+    return std::span(node_types_[type].input_node_ids).first(node_types_[type].owned_count);
   }
 
   // An instance has its own copy of every value, so that passes on different inputs can share their
   // collectives. The first one runs the set-up, whose results a later one copies.
   void add_instance();
 
-  // Replaces the set-up with that of `source`, in which row i of this graph is source_rows[i].
+  // Replaces the set-up with that of `source`, in which row i of this graph is source_rows[i]. Both graphs
+  // are untyped.
   void copy_setup(const Executor& source, std::span<const LocalRowId> source_rows);
 
   // Runs on as many instances as there are seeds. The passes, unlike the set-up, compute only the rows that
@@ -64,20 +71,28 @@ class Executor {
   // The tiles of the owned rows and of the halo.
   using Adjacency = std::array<SparseMatrix, 2>;
 
+  // The rows of one node type.
+  struct NodeRows : PartitionNodes {
+    RowRange get_rows(bool is_halo) const {
+      return is_halo ? RowRange{owned_count, get_row_count()} : RowRange{0, owned_count};
+    }
+    RowRange select_rows(bool is_halo, Depth depth) const;
+
+    LocalRowId halo_reader_end = 0;  // No later row has an edge from a halo.
+  };
+
+  const NodeRows& get_nodes(const Value& value) const { return node_types_[value.type.get_node_type()]; }
+  void add_buffers(Instance& instance) const;
   void add_adjacency(const PartitionGraph& graph, const Value& aggregation);
-  RowRange select_rows(bool is_halo, Depth depth) const;
   // Returns the rows in which the collective computes the value.
   MatrixView prepare_collective(const Schedule& schedule, ValueId id, Depth depth, size_t instance_index);
 
   const CompiledProgram& program_;
   ThreadPool& pool_;
-  RowRange owned_rows_;
-  RowRange halo_rows_;
-  LocalRowId halo_reader_end_ = 0;  // No later row has an edge from the halo.
-  RowsByDepth rows_by_depth_;
-  std::map<const Schedule*, RowDepths> depths_;  // of the passes, unless rows_by_depth_ is empty
-  LargeVector<InputNodeId> input_node_ids_;
-  EdgeList edges_;
+  const BufferPlan& plan_;
+  std::vector<NodeRows> node_types_;
+  std::map<const Schedule*, RowDepths> depths_;           // of the passes, unless rows_by_depth is empty
+  std::vector<EdgeList> edges_;                           // by relation
   std::map<std::vector<double>, Adjacency> adjacencies_;  // by the attributes of kAggregate
   std::map<ValueId, EntrySums> entry_sums_;
   std::vector<Instance> instances_;

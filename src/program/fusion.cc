@@ -46,8 +46,8 @@ void fuse_edge_sum(const ValueGraph& graph, Value& value) {
       messages.opcode == kGather && messages.attributes != value.attributes) {
     value.opcode = kAggregate;
     value.inputs = messages.inputs;
-    value.attributes.insert(value.attributes.end(),
-                            {static_cast<double>(input.domain), has_weights ? 1.0 : 0.0});
+    value.attributes.insert(value.attributes.end(), {static_cast<double>(input.domain),
+                                                     has_weights ? 1.0 : 0.0, 1.0 * input.type.relation});
   } else if (input.opcode == kScaleGroups && graph[input.inputs[0]].domain == input.domain) {
     // The first input of a scatter selects its edges.
     value.inputs = input.inputs;

@@ -11,7 +11,7 @@ HopCount count_training_hops(const CompiledProgram& program) {
   constexpr int kUnused = -1;
   const ValueGraph& graph = program.graph;
   const RowDepths depths =
-      compute_row_depths(graph, program.training_schedule, program.node_embedding_gradient);
+      compute_row_depths(graph, program.training_schedule, program.node_embedding_gradients);
   // By ID, the farthest rows that the forward pass reads. An edge has the distance of its destination.
   std::vector<int> distances(graph.get_value_count(), kUnused);
   std::vector<ValueId> roots = {program.training.losses};

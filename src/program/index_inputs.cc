@@ -102,7 +102,10 @@ std::vector<IndexInput> find_checked_columns(const ValueGraph& graph) {
                               column_count++ < kMaxTracedColumnCount;
          ++column) {
       if (const std::optional<InputColumn> input = find_input_column(graph, id, column)) {
-        inputs.push_back({input->opcode, input->index, value.get_integer(1)});
+        inputs.push_back({.opcode = input->opcode,
+                          .column = input->index,
+                          .entry_count = value.get_integer(1),
+                          .node_type = input->node_type});
       }
     }
   }

@@ -17,6 +17,7 @@ struct IndexInput {
   bool selects_entry = false;
   // True if the program may discard the entry of a negative index, for which zeros are then correct.
   bool may_be_masked = false;
+  NodeTypeId node_type = 0;  // whose features `column` counts
 };
 
 std::vector<IndexInput> find_index_inputs(const Program& program);

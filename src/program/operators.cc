@@ -22,7 +22,8 @@ Term scale_term(Term term, double factor) { return term * make_constant_like(ter
 // Applies `opcode`, with the attributes of `result`, to `term`. That gives the shape of the result's input.
 Term apply_transpose(Opcode opcode, Term result, Term term) {
   const Term input = result.get_input();
-  return add_term(*term.graph, {opcode, input->domain, input->width, {term.id}, result->attributes});
+  return add_term(*term.graph,
+                  {opcode, input->domain, input->width, {term.id}, result->attributes, input->type});
 }
 
 // The derivative of a linear operator whose transpose is kOpcode.
@@ -248,7 +249,7 @@ constexpr auto
                 {kScaleGroups, "scale_groups", Access::kRowWise, nullptr, evaluate_group_scaling},
                 {kGroupProducts, "group_products", Access::kRowWise, nullptr, evaluate_group_products},
                 // kSumEdges of a kGather from the other endpoint. The second attribute is the Domain of the
-                // edges, and the third is 1 if their weights scale the terms.
+                // edges, the third is 1 if their weights scale the terms, and the fourth is their relation.
                 {kAggregate, "aggregate", Access::kGather, nullptr, evaluate_aggregation, nullptr, kProduct},
                 // From Domain::kLocal to Domain::kNode, and back.
                 {kOwnedRows, "owned_rows", Access::kRowWise, nullptr, evaluate_elements,

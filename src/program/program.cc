@@ -1,11 +1,13 @@
 #include "program/program.h"
 
 #include <algorithm>
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "common/error.h"
 #include "common/json_parser.h"
 #include "program/operators.h"
+#include "program/type_rules.h"
 
 namespace halograph::program {
 namespace {
@@ -66,6 +68,9 @@ class ProgramReader {
     program_.version = object.at("version");
     program_.has_probability_scores = object.value("has_probability_scores", false);
     program_.class_name = object.at("class");
+    if (object.contains("schema")) {
+      read_schema(object.at("schema"));
+    }
     const json::array_t& tensors = read_array(object.at("tensors"));
     for (const json& entry : tensors) {
       read_tensor(entry);
@@ -93,6 +98,60 @@ class ProgramReader {
   }
 
  private:
+  void read_schema(const json& object) {
+    if (program_.version == 1) {
+      refuse_program("has a schema, which version 1 does not support");
+    }
+    try {
+      program_.schema = parse_graph_schema(object);
+    } catch (const Error& error) {
+      refuse_program("is malformed: {}", error.what());
+    }
+  }
+
+  // In a typed program, the index of the node type or relation follows the domain's name, as in "edge:2".
+  RowSet read_row_set(const std::string& text) const {
+    const GraphSchema& schema = program_.schema;
+    const size_t separator = schema.is_typed() ? text.find(':') : std::string::npos;
+    const Domain domain = read_domain(text.substr(0, separator));
+    if (!schema.is_typed() || text == "global") {
+      return domain;
+    }
+    size_t index = SIZE_MAX;
+    const char* end = text.data() + text.size();
+    if (separator == std::string::npos || std::from_chars(&text[separator + 1], end, index).ptr != end ||
+        domain == Domain::kGlobal ||
+        index >= (is_edge_domain(domain) ? schema.relations.size() : schema.node_types.size())) {
+      refuse_program("has the domain {:?}, expected one with the index of a node type or relation", text);
+    }
+    if (!is_edge_domain(domain)) {
+      return {domain, RowType::select_nodes(index)};
+    }
+    const std::array<NodeTypeId, 2>& types = schema.relations[index].endpoint_types;
+    if (domain != Domain::kEdge && types[kSource] != types[kDestination]) {
+      refuse_program("has the domain {:?} of a relation between two node types, which has no self-loops",
+                     text);
+    }
+    return {domain, {types, static_cast<RelationId>(index)}};
+  }
+
+  // Only the target type has labels and readings.
+  bool is_typed_input_available(const Value& value) const {
+    const GraphSchema& schema = program_.schema;
+    switch (value.opcode) {
+      case Opcode::kFeatures:
+        return value.width == schema.node_types[value.type.get_node_type()].feature_count;
+      case Opcode::kLabels:
+      case Opcode::kSampleWeights:
+      case Opcode::kTrainingShares:
+      case Opcode::kSeries:
+      case Opcode::kSeriesMask:
+        return !schema.target_relation && value.type.get_node_type() == schema.target_type;
+      default:
+        return value.opcode != Opcode::kEdgeFeatures;
+    }
+  }
+
   void read_tensor(const json& entry) {
     std::vector<Tensor>& tensors = program_.tensors;
     Tensor tensor{.key = entry.at("key"),
@@ -145,7 +204,8 @@ class ProgramReader {
     if (!opcode) {
       refuse_program("has the operator {:?}, which this release does not support", name);
     }
-    Value value{*opcode, read_domain(entry.at(1))};
+    const RowSet rows = read_row_set(entry.at(1));
+    Value value{.opcode = *opcode, .domain = rows.domain, .type = rows.type};
     value.width = read_integer(entry.at(2), "the width", 1,
                                (value.domain == Domain::kGlobal ? kMaxElementCount : kMaxRowWidth) + 1);
     for (const json& input : read_array(entry.at(3))) {
@@ -155,13 +215,16 @@ class ProgramReader {
       entry.at(4).get_to(value.attributes);
     }
     if (value.inputs.size() > kMaxInputCount || !get_operator(*opcode).is_well_typed(program_.graph, value) ||
+        !has_matching_row_types(program_.graph, value) ||
+        (program_.schema.is_typed() && !is_typed_input_available(value)) ||
         (opcode == Opcode::kTensor &&
          (value.get_integer(0) >= program_.tensors.size() ||
           program_.tensors[value.get_integer(0)].element_count != value.width))) {
       refuse_program("has an invalid domain, width, input or attribute in value {}: {:.200}", ids_.size(),
                      entry.dump());
     }
-    if (value.inputs.empty() && opcode != Opcode::kTensor && opcode != Opcode::kConstant) {
+    if (value.inputs.empty() && opcode != Opcode::kTensor && opcode != Opcode::kConstant &&
+        (opcode != Opcode::kFeatures || !program_.schema.is_typed())) {
       // A job compares one width of each input with its dataset.
       if (const uint32_t width = input_widths_.try_emplace(*opcode, value.width).first->second;
           width != value.width) {
@@ -193,14 +256,14 @@ class ProgramReader {
   }
 
   // Returns kNoValue if `object` lacks `key`.
-  ValueId read_reference(const json& object, const char* key, Domain domain,
+  ValueId read_reference(const json& object, const char* key, RowSet rows,
                          std::optional<uint32_t> width) const {
     if (!object.contains(key)) {
       return kNoValue;
     }
     const ValueId id = ids_[read_integer(object.at(key), key, 0, ids_.size())];
-    if (const Value& value = program_.graph[id];
-        value.domain != domain || value.width != width.value_or(value.width)) {
+    if (const Value& value = program_.graph[id]; value.domain != rows.domain || value.type != rows.type ||
+                                                 value.width != width.value_or(value.width)) {
       refuse_program("has {} {}, a value of the wrong domain or width", key, object.at(key).dump());
     }
     return id;
@@ -210,9 +273,18 @@ class ProgramReader {
     if (!object.contains("scores")) {
       refuse_program("lacks the scores of training or evaluation");
     }
-    return {read_reference(object, "scores", Domain::kNode, score_width),
-            read_reference(object, "losses", Domain::kNode, 1),
-            read_reference(object, "embeddings", Domain::kNode, std::nullopt)};
+    const auto [source_type, type] = program_.schema.get_target_types();
+    const RowSet nodes = {Domain::kNode, RowType::select_nodes(type)};
+    Outputs outputs = {read_reference(object, "scores", nodes, score_width),
+                       read_reference(object, "losses", nodes, 1),
+                       read_reference(object, "embeddings", nodes, std::nullopt)};
+    outputs.source_scores =
+        read_reference(object, "source_scores", {Domain::kNode, RowType::select_nodes(source_type)},
+                       program_.graph[outputs.scores].width);
+    if ((outputs.source_scores != kNoValue) != (source_type != type)) {
+      refuse_program("must have source_scores exactly if its target is a relation between two node types");
+    }
+    return outputs;
   }
 
   Program program_;

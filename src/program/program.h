@@ -31,6 +31,8 @@ struct Outputs {
   ValueId embeddings = kNoValue;  // optional
   // Only with prediction_columns: the module's result, of which `scores` has those columns.
   ValueId all_scores = kNoValue;
+  // Only if the targets are pairs of two node types: the sources' rows. `scores` has the destinations'.
+  ValueId source_scores = kNoValue;
 };
 
 constexpr uint32_t kFormatVersion = 2;
@@ -39,6 +41,8 @@ struct Program {
   uint32_t version = kFormatVersion;
   std::string class_name;
   std::vector<Tensor> tensors;  // sorted by key
+  // Of the graphs on which it runs, without their counts of nodes and edges.
+  GraphSchema schema;
   ValueGraph graph;
   Outputs training;
   Outputs evaluation;

@@ -1,6 +1,7 @@
 #include "program/program_cost.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "program/chunk_sums.h"
@@ -15,6 +16,10 @@ constexpr double kAdjacencyBytesPerEdge = 8;
 constexpr double kAdjacencyBytesPerRow = 8;
 // Of an EdgeList: the endpoints, the mask and the dropout key.
 constexpr double kIndexBytesPerEdge = 13;
+// While the edges are divided by relation: the relation, and a second source and weight.
+constexpr double kTypedCopyBytesPerEdge = 10;
+// The maps between a partition's rows and those of the node types.
+constexpr double kTypedIndexBytesPerRow = 10;
 
 // The padded size of the weight that the value multiplies or sums, or 0.
 double count_weight_elements(const ValueGraph& graph, const Value& value) {
@@ -75,14 +80,32 @@ void add_entry_sums(const ValueGraph& graph, const Value& value, uint32_t thread
   }
 }
 
+// Of each node type in the nodes, and of each relation in the edges.
+struct RowShares {
+  explicit RowShares(const GraphSchema& schema) {
+    if (!schema.is_typed()) {
+      node_types = relations = {1};
+    }
+    std::ranges::transform(schema.node_types, std::back_inserter(node_types), &NodeType::node_count);
+    std::ranges::transform(schema.relations, std::back_inserter(relations), &Relation::edge_count);
+    for (std::vector<double>* counts : {&node_types, &relations}) {
+      const double total = std::max(std::reduce(counts->begin(), counts->end()), 1.0);
+      std::ranges::for_each(*counts, [&](double& count) { count /= total; });
+    }
+  }
+
+  std::vector<double> node_types;
+  std::vector<double> relations;
+};
+
 void add_row_cost(const ValueGraph& graph, const Schedule& schedule, const Instruction& instruction,
-                  RowCost& cost) {
+                  double row_share, RowCost& cost) {
   const Value& value = graph[instruction.value];
-  cost.multiply_add_count += count_weight_elements(graph, value);
+  cost.multiply_add_count += row_share * count_weight_elements(graph, value);
   const auto add_operand = [&](ValueId id) {
     if (graph[id].domain != Domain::kGlobal) {
       (schedule.buffers[id] == kNoBuffer ? cost.computed_value_count : cost.transferred_value_count) +=
-          pad_column_count(graph[id].width);
+          row_share * pad_column_count(graph[id].width);
     }
   };
   std::ranges::for_each(value.inputs, add_operand);
@@ -105,8 +128,11 @@ MemoryCost compute_memory_cost(const CompiledProgram& program, bool has_training
   // The kernels' temporary rows are at most as large as the scratch memory or as two buffers' tiles.
   double column_count = 2.0 * static_cast<double>(plan.scratch_column_count);
   MemoryCost cost;
-  for (const uint32_t width : plan.buffer_widths) {
-    cost.bytes_per_row += 4.0 * width;
+  // Any partition may consist of the node type and the relation with the most bytes.
+  std::array<double, kMaxNodeTypeCount> row_bytes = {};
+  std::array<double, kMaxRelationCount> edge_bytes = {};
+  for (size_t buffer = 0; const uint32_t width : plan.buffer_widths) {
+    row_bytes[plan.buffer_types[buffer++]] += 4.0 * width;
     column_count = std::max(column_count, static_cast<double>(plan.scratch_column_count) + 2.0 * width);
   }
   StageSizes sizes;
@@ -129,10 +155,17 @@ MemoryCost compute_memory_cost(const CompiledProgram& program, bool has_training
     if (graph[id].domain == Domain::kGlobal) {
       fixed_value_count += pad_column_count(graph[id].width) + kColumnAlignment;
     } else if (graph[id].opcode == Opcode::kAggregate && adjacencies.insert(graph[id].attributes).second) {
-      cost.bytes_per_edge += (1 + graph[id].attributes[2]) * kAdjacencyBytesPerEdge;
-      cost.bytes_per_row += kAdjacencyBytesPerRow;
+      edge_bytes[graph[id].get_integer(3)] += (1 + graph[id].attributes[2]) * kAdjacencyBytesPerEdge;
+      row_bytes[graph[id].type.get_node_type()] += kAdjacencyBytesPerRow;
     }
   }
+  for (const Relation& relation : program.schema.relations) {
+    row_bytes[relation.endpoint_types[kDestination]] += sizeof(EdgeIndex);
+    edge_bytes[&relation - program.schema.relations.data()] += kTypedCopyBytesPerEdge;
+  }
+  cost.bytes_per_row +=
+      std::ranges::max(row_bytes) + (program.schema.is_typed() ? kTypedIndexBytesPerRow : 0);
+  cost.bytes_per_edge += std::ranges::max(edge_bytes);
   // With several threads, any edge may have a copy.
   cost.bytes_per_edge += std::min(thread_count, 2U) *
                          (kIndexBytesPerEdge + 4.0 * (program.get_input_width(Opcode::kEdgeFeatures) +
@@ -141,7 +174,8 @@ MemoryCost compute_memory_cost(const CompiledProgram& program, bool has_training
   return cost;
 }
 
-PassCost compute_pass_cost(const ValueGraph& graph, const Schedule& schedule) {
+PassCost compute_pass_cost(const ValueGraph& graph, const Schedule& schedule, const GraphSchema& schema) {
+  const RowShares shares(schema);
   PassCost cost;
   for (const Stage& stage : schedule.stages) {
     for (const Instruction& instruction : stage.instructions) {
@@ -150,17 +184,22 @@ PassCost compute_pass_cost(const ValueGraph& graph, const Schedule& schedule) {
         continue;
       }
       if (get_access(value) == Access::kCollective) {
-        (value.opcode == Opcode::kFetchHalo ? cost.fetched_width : cost.returned_width) += value.width;
+        (value.opcode == Opcode::kFetchHalo ? cost.fetched_width : cost.returned_width) +=
+            shares.node_types[value.type.get_node_type()] * value.width;
         cost.max_exchanged_width = std::max<double>(cost.max_exchanged_width, value.width);
-        ++cost.exchange_count;
+        cost.exchange_count += &instruction == stage.instructions.data() ? 1 : 0;
         continue;
       }
-      add_row_cost(graph, schedule, instruction, stage.domain == Domain::kNode ? cost.owned_node : cost.edge);
+      const double share = stage.domain == Domain::kNode ? shares.node_types[stage.type.get_node_type()]
+                                                         : shares.relations[stage.type.relation];
+      add_row_cost(graph, schedule, instruction, share,
+                   stage.domain == Domain::kNode ? cost.owned_node : cost.edge);
       if (stage.domain == Domain::kNode && instruction.has_secondary_rows) {
-        add_row_cost(graph, schedule, instruction, cost.halo_node);
+        add_row_cost(graph, schedule, instruction, share, cost.halo_node);
       }
       if (value.opcode == Opcode::kAggregate) {
-        cost.edge.transferred_value_count += pad_column_count(value.width);
+        cost.edge.transferred_value_count +=
+            shares.relations[value.get_integer(3)] * pad_column_count(value.width);
       }
     }
   }

@@ -42,6 +42,7 @@ struct PassCost {
   double exchange_count = 0;
 };
 
-PassCost compute_pass_cost(const ValueGraph& graph, const Schedule& schedule);
+// In a typed graph, it is the mean over the nodes and edges of `schema`.
+PassCost compute_pass_cost(const ValueGraph& graph, const Schedule& schedule, const GraphSchema& schema = {});
 
 }  // namespace halograph::program

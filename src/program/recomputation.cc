@@ -123,6 +123,14 @@ class RecomputationPlanner {
     for (const ValueId id : outputs_) {
       ids.erase(id);
     }
+    // A repeated fetch reads the rows of its first round, which it must not share with other node types.
+    for (const Stage& stage : stages_) {
+      for (const Instruction& instruction : stage.instructions) {
+        if (graph_[instruction.value].opcode == Opcode::kFetchHalo && stage.instructions.size() > 1) {
+          ids.erase(instruction.value);
+        }
+      }
+    }
     // A fetch has the buffer of its input.
     for (const ValueId id : std::views::keys(lifetimes_)) {
       if (const Value& value = graph_[id];
@@ -141,7 +149,7 @@ class RecomputationPlanner {
     const auto first_index = std::ssize(stages);
     std::set<ValueId> segment_inputs;
     for (const Stage& stage : std::views::reverse(segment)) {
-      Stage copy{stage.domain};
+      Stage copy{.domain = stage.domain, .type = stage.type};
       std::set<ValueId> stage_inputs;
       for (const Instruction& instruction : std::views::reverse(stage.instructions)) {
         const ValueId id = instruction.value;

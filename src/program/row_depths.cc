@@ -95,9 +95,9 @@ class DepthFinder {
     }
   }
 
-  RowDepths find_depths(ValueId unlimited_output) && {
+  RowDepths find_depths(std::span<const ValueId> unlimited_outputs) && {
     for (const ValueId id : schedule_.outputs) {
-      raise_need(id, id == unlimited_output ? kUnlimitedDepth : Depth{0});
+      raise_need(id, std::ranges::count(unlimited_outputs, id) > 0 ? kUnlimitedDepth : Depth{0});
     }
     RowDepths depths{.stages = std::vector<Depth>(schedule_.stages.size())};
     // A value that several stages compute has one depth, so an earlier one can raise that of a later one.
@@ -176,8 +176,9 @@ Depth RowDepths::find_max_limited_depth() const {
   return max_depth;
 }
 
-RowDepths compute_row_depths(const ValueGraph& graph, const Schedule& schedule, ValueId unlimited_output) {
-  return DepthFinder(graph, schedule).find_depths(unlimited_output);
+RowDepths compute_row_depths(const ValueGraph& graph, const Schedule& schedule,
+                             std::span<const ValueId> unlimited_outputs) {
+  return DepthFinder(graph, schedule).find_depths(unlimited_outputs);
 }
 
 }  // namespace halograph::program

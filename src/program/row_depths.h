@@ -6,6 +6,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 #include <vector>
 
 #include "common/ids.h"
@@ -29,8 +30,9 @@ struct RowDepths {
 };
 
 // The input kTrainingShares must be 0 outside the targets, and kTaskLossGradient has only their rows.
-// Only the targets' rows of the outputs are needed, but all rows of `unlimited_output`.
-RowDepths compute_row_depths(const ValueGraph& graph, const Schedule& schedule, ValueId unlimited_output);
+// Only the targets' rows of the outputs are needed, but all rows of `unlimited_outputs`.
+RowDepths compute_row_depths(const ValueGraph& graph, const Schedule& schedule,
+                             std::span<const ValueId> unlimited_outputs);
 
 // By depth, the owned rows and the halo rows within it. Each range includes the previous one, and a depth
 // without an entry selects every row.

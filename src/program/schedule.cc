@@ -17,11 +17,38 @@ constexpr size_t kMaxInstructionCount = 1 << 19;
 using Slot = uint32_t;
 enum Phase : uint8_t { kGlobalPhase, kNodePhase, kCollectivePhase, kEdgePhase, kPhaseCount };
 
-// The domain of the rows over which the value's kernel loops.
-Domain get_loop_domain(const ValueGraph& graph, const Value& value) {
+// The rows over which the value's kernel loops.
+RowSet get_loop_rows(const ValueGraph& graph, const Value& value) {
   const Access access = get_access(value);
-  return access == Access::kScatter || access == Access::kRowSum ? graph[value.inputs[0]].domain
-                                                                 : value.domain;
+  return (access == Access::kScatter || access == Access::kRowSum ? graph[value.inputs[0]] : value)
+      .get_row_set();
+}
+
+Domain get_loop_domain(const ValueGraph& graph, const Value& value) {
+  return get_loop_rows(graph, value).domain;
+}
+
+// The collectives of node values among `ids`, in the order in which they run: the points of the forward pass,
+// the loss, and the points in reverse. A StaleBoundary requires that order. Each group is one stage.
+std::vector<std::vector<ValueId>> group_exchanges(const ValueGraph& graph, std::span<const ValueId> ids) {
+  std::map<std::tuple<int, int64_t, ValueId>, std::vector<ValueId>> groups;
+  std::map<int64_t, Opcode> forward_opcodes;  // by point
+  for (const ValueId id : ids) {
+    const Value& value = graph[id];
+    if (get_access(value) != Access::kCollective || value.domain == Domain::kGlobal) {
+      continue;
+    }
+    if (value.attributes.empty()) {
+      groups[{0, 0, value.opcode == Opcode::kTaskLossGradient ? 0 : id}].push_back(id);
+      continue;
+    }
+    const int64_t point = value.get_integer(0);
+    const Opcode forward_opcode = forward_opcodes.try_emplace(point, value.opcode).first->second;
+    const int direction = value.opcode == forward_opcode ? 1 : -1;
+    groups[{-direction, direction * point, forward_opcode == Opcode::kFetchHalo ? 0 : id}].push_back(id);
+  }
+  const auto values = std::views::values(groups);
+  return {values.begin(), values.end()};
 }
 
 Phase get_phase(const ValueGraph& graph, const Value& value) {
@@ -98,7 +125,8 @@ class Scheduler {
     bool is_given = false;
     bool is_stored = false;
     Slot earliest_slot = 0;
-    std::set<Slot> slots;  // in which a tile needs its rows
+    std::set<Slot> slots;           // in which a tile needs its rows
+    uint32_t collective_index = 0;  // orders the collectives of one slot
   };
 
   std::vector<ValueId> list_computed_values(std::span<const ValueId> outputs) {
@@ -116,21 +144,49 @@ class Scheduler {
     return ids;
   }
 
-  void find_earliest_slots(std::span<const ValueId> ids) {
-    // Exchanges keep their order, which a StaleBoundary requires.
-    Slot exchange_slot = 0;
+  // Returns `ids` in an order in which each group is consecutive, and follows the inputs of all its members.
+  // `ranks` receives a key that is odd for the members of a group, and equal within it.
+  std::vector<ValueId> sort_by_exchanges(std::vector<ValueId> ids, std::vector<uint32_t>& ranks) const {
+    ranks.assign(graph_.get_value_count(), 0);
+    for (uint32_t rank = 1; const std::vector<ValueId>& group : group_exchanges(graph_, ids)) {
+      std::ranges::for_each(group, [&](ValueId id) { ranks[id] = rank; });
+      rank += 2;
+    }
     for (const ValueId id : ids) {
-      const Value& value = graph_[id];
-      const bool is_exchange = get_access(value) == Access::kCollective && value.domain != Domain::kGlobal;
-      Slot slot = is_exchange ? exchange_slot : 0;
-      for (const ValueId input : value.inputs) {
-        const bool needs_all_rows =
-            get_access(value) == Access::kGather || get_access(graph_[input]) == Access::kRowSum;
-        slot = std::max(slot, states_[input].earliest_slot + (needs_all_rows ? 1 : 0));
+      uint32_t rank = 0;
+      for (const ValueId input : graph_[id].inputs) {
+        rank = std::max(rank, ranks[input] + ranks[input] % 2);
       }
-      slot += (get_phase(graph_, value) + kPhaseCount - slot % kPhaseCount) % kPhaseCount;
-      states_[id].earliest_slot = slot;
+      check_invariant(ranks[id] == 0 || ranks[id] > rank, "an exchange depends only on earlier ones");
+      ranks[id] = std::max(ranks[id], rank);
+    }
+    std::ranges::stable_sort(ids, {}, [&](ValueId id) { return ranks[id]; });
+    return ids;
+  }
+
+  void find_earliest_slots(const std::vector<ValueId>& unsorted_ids) {
+    std::vector<uint32_t> ranks;
+    const std::vector<ValueId> ids = sort_by_exchanges(unsorted_ids, ranks);
+    Slot exchange_slot = 0;
+    for (auto begin = ids.begin(); begin != ids.end();) {
+      const bool is_exchange = ranks[*begin] % 2 == 1;
+      const auto end = std::find_if(begin + 1, ids.end(),
+                                    [&](ValueId id) { return !is_exchange || ranks[id] != ranks[*begin]; });
+      Slot slot = is_exchange ? exchange_slot : 0;
+      for (const ValueId id : std::span(begin, end)) {
+        for (const ValueId input : graph_[id].inputs) {
+          const bool needs_all_rows =
+              get_access(graph_[id]) == Access::kGather || get_access(graph_[input]) == Access::kRowSum;
+          slot = std::max(slot, states_[input].earliest_slot + (needs_all_rows ? 1 : 0));
+        }
+      }
+      slot += (get_phase(graph_, graph_[*begin]) + kPhaseCount - slot % kPhaseCount) % kPhaseCount;
+      for (const ValueId id : std::span(begin, end)) {
+        states_[id].earliest_slot = slot;
+        states_[id].collective_index = begin - ids.begin();
+      }
       exchange_slot = is_exchange ? slot : exchange_slot;
+      begin = end;
     }
   }
 
@@ -167,17 +223,19 @@ class Scheduler {
           "the program needs more than {} instructions to recompute its edge values; use fewer layers",
           kMaxInstructionCount);
     }
-    const Domain domain =
-        slot % kPhaseCount == kNodePhase ? Domain::kNode : get_loop_domain(graph_, graph_[instruction.value]);
-    Stage& stage = stages_[{
-        slot, slot % kPhaseCount == kCollectivePhase ? instruction.value : static_cast<uint32_t>(domain)}];
+    const RowSet rows = get_loop_rows(graph_, graph_[instruction.value]);
+    const Domain domain = slot % kPhaseCount == kNodePhase ? Domain::kNode : rows.domain;
+    Stage& stage = slot % kPhaseCount == kCollectivePhase
+                       ? stages_[{slot, states_[instruction.value].collective_index, RowType()}]
+                       : stages_[{slot, static_cast<uint32_t>(domain), rows.type}];
     stage.domain = domain;
+    stage.type = rows.type;
     stage.instructions.push_back(instruction);
   }
 
   const ValueGraph& graph_;
   std::vector<ValueState> states_;
-  std::map<std::pair<Slot, uint32_t>, Stage> stages_;
+  std::map<std::tuple<Slot, uint32_t, RowType>, Stage> stages_;
   size_t instruction_count_ = 0;
 };
 

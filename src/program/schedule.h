@@ -24,11 +24,13 @@ struct Instruction {
   uint32_t buffer = kNoBuffer;  // of a stored node value, from this instruction on
 };
 
-// A collective has a stage of its own.
+// A collective has a stage of its own. It shares that only with the other node types of its exchange point,
+// or of the built-in loss.
 struct Stage {
   // Of the loop: kGlobal, kNode, which includes the halo, or a domain of edges.
   Domain domain = Domain::kGlobal;
   std::vector<Instruction> instructions;  // in the order of their IDs
+  RowType type = {};                      // of the loop
 };
 
 template <typename Visitor>

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <numeric>
 
 #include "program/operators.h"
 
@@ -12,7 +13,7 @@ using enum Opcode;
 
 // Makes `rows` finite on the nodes that are the `endpoint` of none of `edges`. Otherwise a function that
 // moves from the edges to the nodes would multiply infinity by 0 there.
-Term replace_unread_rows(Term rows, Domain edges, uint32_t endpoint) {
+Term replace_unread_rows(Term rows, RowSet edges, uint32_t endpoint) {
   const Term degree = sum_edges(make_ones(*rows.graph, edges), endpoint);
   const Term condition = rows->width == 1 ? degree : make_view(degree, {0, 1.0 * rows->width, 0});
   return apply_operator(kSelect, {condition, rows, make_constant_like(rows, 1)});
@@ -22,12 +23,12 @@ Term replace_unread_rows(Term rows, Domain edges, uint32_t endpoint) {
 Term make_finite_input(Term gather) {
   const Term rows = gather.get_input();
   return gather.graph->may_be_non_finite(rows.id)
-             ? replace_unread_rows(rows, gather->domain, gather->get_integer(0))
+             ? replace_unread_rows(rows, gather->get_row_set(), gather->get_integer(0))
              : rows;
 }
 
 // Makes a global operand of `edges` finite if there are none, as their mean then is not.
-Term make_finite_operand(Term operand, Domain edges) {
+Term make_finite_operand(Term operand, RowSet edges) {
   if (!operand.graph->may_be_non_finite(operand.id)) {
     return operand;
   }
@@ -53,10 +54,10 @@ Term add_hoisted_term(ValueGraph& graph, const Value& value) {
       endpoint = input.attributes;
       id = make_finite_input({&graph, id}).id;
     } else {
-      id = make_finite_operand({&graph, id}, value.domain).id;
+      id = make_finite_operand({&graph, id}, value.get_row_set()).id;
     }
   }
-  return change_domain(kGather, add_term(graph, node_value), value.domain, endpoint);
+  return change_domain(kGather, add_term(graph, node_value), value.get_row_set(), endpoint);
 }
 
 // A linear map of a concatenation is the sum of one map per part.
@@ -84,8 +85,9 @@ class SumFactorizer {
 
   Term build_sum() const {
     const Factors factors = find_factors(messages_, /*depth=*/0);
-    const Term gathered =
-        factors[kSender] ? gather_endpoint(factors[kSender], messages_->domain, 1 - endpoint_) : Term();
+    const Term gathered = factors[kSender]
+                              ? gather_endpoint(factors[kSender], messages_->get_row_set(), 1 - endpoint_)
+                              : Term();
     const Term remainder = multiply_optional_terms(factors[kRemainder], gathered);
     return remainder ? multiply_optional_terms(sum_edges(remainder, endpoint_), factors[kReceiver])
                      : sum_edges(messages_, endpoint_);
@@ -103,7 +105,7 @@ class SumFactorizer {
   Factors find_factors(Term term, int depth) const {
     Factors factors;
     if (term->domain == Domain::kGlobal) {
-      factors[kReceiver] = make_finite_operand(term, messages_->domain);
+      factors[kReceiver] = make_finite_operand(term, messages_->get_row_set());
     } else if (term->opcode == kGather) {
       factors[term->get_integer(0) == endpoint_ ? kReceiver : kSender] = make_finite_input(term);
     } else if (depth < kMaxDepth && term->opcode == kMultiply) {
@@ -113,7 +115,8 @@ class SumFactorizer {
     } else if (depth < kMaxDepth && term->opcode == kDivide && term.get_input(1)->opcode == kGather &&
                term.get_input(1)->get_integer(0) == endpoint_) {
       factors = find_factors(term.get_input(0), depth + 1);
-      const Term divisor = replace_unread_rows(term.get_input(1).get_input(), messages_->domain, endpoint_);
+      const Term divisor =
+          replace_unread_rows(term.get_input(1).get_input(), messages_->get_row_set(), endpoint_);
       factors[kReceiver] = (factors[kReceiver] ? factors[kReceiver] : make_constant_like(term, 1)) / divisor;
     } else if (depth < kMaxDepth && term->opcode == kView) {
       std::ranges::transform(find_factors(term.get_input(), depth + 1), factors.begin(), [&](Term factor) {
@@ -152,7 +155,7 @@ Term project_sources(const Value& value, Term term, const std::function<bool(Ter
                ? Term()
                : gather_endpoint(
                      add_term(graph, {kLinear, rows->domain, value.width, {rows.id, value.inputs[1]}}),
-                     term->domain, kSource);
+                     term->get_row_set(), kSource);
   }
   if (depth == 0 || !is_exclusive(term)) {
     return {};
@@ -170,7 +173,76 @@ Term project_sources(const Value& value, Term term, const std::function<bool(Ter
   return {};
 }
 
+// The terms of a sum of node values.
+class SumTerms {
+ public:
+  void add_operand(Term operand) {
+    if (operand->domain == Domain::kGlobal) {
+      bias_ = bias_ ? bias_ + operand : operand;
+    } else if (operand->opcode == kLinear) {
+      Term& weight = weights_[operand->inputs[0]];
+      weight = weight ? weight + operand.get_input(1) : operand.get_input(1);
+    } else {
+      others_.push_back(operand);
+    }
+  }
+
+  // fuse_operators joins consecutive linear maps with the bias.
+  Term build_sum(ValueGraph& graph, const Value& value) const {
+    std::vector<Term> operands;
+    for (const auto& [rows, weight] : weights_) {
+      operands.push_back(add_term(graph, {kLinear, value.domain, value.width, {rows, weight.id}}));
+    }
+    operands.insert(operands.end(), others_.begin(), others_.end());
+    if (bias_) {
+      operands.insert(operands.begin() + 1, bias_);
+    }
+    return std::accumulate(operands.begin() + 1, operands.end(), operands[0]);
+  }
+
+ private:
+  std::map<ValueId, Term> weights_;  // by the rows that they map
+  Term bias_;
+  std::vector<Term> others_;
+};
+
 }  // namespace
+
+ValueGraph merge_linear_maps(const ValueGraph& graph, std::span<ValueId> roots) {
+  std::vector<uint32_t> use_counts = graph.count_uses(roots);
+  for (const ValueId id : roots) {
+    if (id != kNoValue) {
+      ++use_counts[id];
+    }
+  }
+  const auto is_node_sum = [&](ValueId id) {
+    return graph[id].opcode == kAdd && graph[id].domain == Domain::kNode;
+  };
+  // A sum within a larger one is left to that, which keeps the time linear.
+  std::vector<bool> is_inner_sum(graph.get_value_count());
+  for (const ValueId id : graph.list_dependencies(roots)) {
+    for (const ValueId input : graph[id].inputs) {
+      is_inner_sum[input] = is_node_sum(id) && is_node_sum(input) && use_counts[input] == 1;
+    }
+  }
+  ValueGraph result;
+  std::vector<ValueId> new_ids(graph.get_value_count(), kNoValue);
+  rewrite_values(graph, roots, [&](ValueId id, const Value& value) {
+    if (!is_node_sum(id)) {
+      return new_ids[id] = result.add_value(value);
+    }
+    SumTerms terms;
+    for (std::vector<ValueId> pending_ids(is_inner_sum[id] ? 0 : 1, id); !pending_ids.empty();) {
+      const ValueId sum = pending_ids.back();
+      pending_ids.pop_back();
+      for (const ValueId input : graph[sum].inputs) {
+        is_inner_sum[input] ? pending_ids.push_back(input) : terms.add_operand({&result, new_ids[input]});
+      }
+    }
+    return new_ids[id] = is_inner_sum[id] ? kNoValue : terms.build_sum(result, value).id;
+  });
+  return result;
+}
 
 ValueGraph hoist_edge_values(const ValueGraph& graph, std::span<ValueId> roots) {
   // More parts are usually narrow, and each would be padded.

@@ -17,4 +17,8 @@ ValueGraph hoist_edge_values(const ValueGraph& graph, std::span<ValueId> roots);
 // product. It follows place_exchanges, so it changes no exchange point.
 ValueGraph narrow_edge_sums(const ValueGraph& graph, std::span<ValueId> roots);
 
+// Within a sum of node values, adds up the biases, and the weights of the linear maps of the same rows. The
+// layers of the relations into one node type each map that type's own rows, which then happens once.
+ValueGraph merge_linear_maps(const ValueGraph& graph, std::span<ValueId> roots);
+
 }  // namespace halograph::program

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 #include <ranges>
+#include <utility>
 
 #include "common/error.h"
 #include "kernels/indexing.h"
@@ -112,6 +114,18 @@ bool has_executable_widths(const ValueGraph& graph, const Value& value) {
 }
 
 }  // namespace
+
+bool has_matching_row_types(const ValueGraph& graph, const Value& value) {
+  std::optional<RowType> type;
+  for (const ValueId id : value.inputs) {
+    if (graph[id].domain != Domain::kGlobal &&
+        std::exchange(type, graph[id].type).value_or(graph[id].type) != graph[id].type) {
+      return false;
+    }
+  }
+  return value.opcode == Opcode::kGather ? type == value.type.select_endpoint(value.get_integer(0))
+                                         : infer_row_type(graph, value) == value.type;
+}
 
 bool has_matching_inputs(const ValueGraph& graph, const Value& value) {
   const auto has_domain = [&](ValueId input) { return graph[input].domain == value.domain; };
@@ -227,7 +241,8 @@ bool is_outer_product_sum(const ValueGraph& graph, const Value& value) {
 
 bool is_executable(const ValueGraph& graph, const Value& value) {
   return value.inputs.empty() ||
-         (has_executable_domains(graph, value) && has_executable_widths(graph, value));
+         (has_executable_domains(graph, value) && has_executable_widths(graph, value) &&
+          has_matching_row_types(graph, value));
 }
 
 void validate_operands(const ValueGraph& graph) {

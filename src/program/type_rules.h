@@ -12,6 +12,10 @@ inline bool has_counts(const Value& value, size_t input_count, size_t attribute_
 // Every input has the value's width, and is global or has its domain. At least one has its domain.
 bool has_matching_inputs(const ValueGraph& graph, const Value& value);
 
+// All inputs with rows have one type, from which that of the value follows. The value is otherwise well
+// typed.
+bool has_matching_row_types(const ValueGraph& graph, const Value& value);
+
 template <size_t kInputCount, size_t kAttributeCount = 0>
 bool is_elementwise(const ValueGraph& graph, const Value& value) {
   return has_counts(value, kInputCount, kAttributeCount) && has_matching_inputs(graph, value);

@@ -41,7 +41,7 @@ std::optional<InputColumn> find_input_column(const ValueGraph& graph, ValueId id
     switch (value.opcode) {
       case Opcode::kFeatures:
       case Opcode::kEdgeFeatures:
-        return InputColumn{value.opcode, column};
+        return InputColumn{value.opcode, column, value.type.get_node_type()};
       case Opcode::kView:
         column = find_viewed_column(value, column);
         break;

@@ -11,6 +11,7 @@ namespace halograph::program {
 struct InputColumn {
   Opcode opcode = Opcode::kFeatures;
   uint32_t index = 0;
+  NodeTypeId node_type = 0;  // whose features `index` counts
 };
 
 // The dataset's column of which `column` of the value is a copy, possibly without its fraction.

@@ -7,7 +7,23 @@
 
 namespace halograph::program {
 
-ValueId ValueGraph::add_value(const Value& value) {
+RowType infer_row_type(const ValueGraph& graph, const Value& value) {
+  const auto input =
+      std::ranges::find_if(value.inputs, [&](ValueId id) { return graph[id].domain != Domain::kGlobal; });
+  if (value.domain == Domain::kGlobal) {
+    return {};
+  }
+  if (input == value.inputs.end() || value.opcode == Opcode::kGather || value.opcode == Opcode::kAggregate) {
+    return value.type;
+  }
+  const Value& rows = graph[*input];
+  return is_edge_domain(rows.domain) && !is_edge_domain(value.domain) && !value.attributes.empty()
+             ? rows.type.select_endpoint(value.attributes[0] == kSource ? kSource : kDestination)
+             : rows.type;
+}
+
+ValueId ValueGraph::add_value(Value value) {
+  value.type = infer_row_type(*this, value);
   if (const auto entry = ids_.find(value); entry != ids_.end()) {
     return entry->second;
   }
@@ -71,8 +87,9 @@ Term apply_operator(Opcode opcode, std::initializer_list<Term> inputs, std::vect
   return add_term(*first.graph, value);
 }
 
-Term change_domain(Opcode opcode, Term input, Domain domain, std::vector<double> attributes) {
-  return add_term(*input.graph, {opcode, domain, input->width, {input.id}, std::move(attributes)});
+Term change_domain(Opcode opcode, Term input, RowSet rows, std::vector<double> attributes) {
+  return add_term(*input.graph,
+                  {opcode, rows.domain, input->width, {input.id}, std::move(attributes), rows.type});
 }
 
 Term make_view(Term input, std::vector<double> layout) {
@@ -87,8 +104,8 @@ Term make_constant_like(Term other, double constant) {
   return add_term(*other.graph, {Opcode::kConstant, Domain::kGlobal, other->width, {}, {constant}});
 }
 
-Term make_ones(ValueGraph& graph, Domain domain) {
-  return change_domain(Opcode::kBroadcast, add_term(graph, {.attributes = {1}}), domain);
+Term make_ones(ValueGraph& graph, RowSet rows) {
+  return change_domain(Opcode::kBroadcast, add_term(graph, {.attributes = {1}}), rows);
 }
 
 Term scale_columns(Term rows, Term factors) {

@@ -1,11 +1,14 @@
 // The intermediate representation of a model: values in static single assignment form.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <map>
 #include <span>
 #include <vector>
+
+#include "common/graph_schema.h"
 
 namespace halograph::program {
 
@@ -24,6 +27,26 @@ constexpr bool is_edge_domain(Domain domain) { return domain >= Domain::kEdge; }
 // The endpoints of an edge.
 constexpr uint32_t kSource = 0;
 constexpr uint32_t kDestination = 1;
+
+// Which nodes or edges of a typed graph the rows are. The default is that of an untyped graph.
+struct RowType {
+  static RowType select_nodes(NodeTypeId type) { return {{type, type}}; }
+  RowType select_endpoint(uint32_t endpoint) const { return select_nodes(endpoint_types[endpoint]); }
+  // That of the nodes, or of the edges' destinations.
+  NodeTypeId get_node_type() const { return endpoint_types[kDestination]; }
+  auto operator<=>(const RowType&) const = default;
+
+  std::array<NodeTypeId, 2> endpoint_types = {};  // equal for nodes
+  RelationId relation = 0;                        // 0 for nodes
+};
+
+struct RowSet {
+  // NOLINTNEXTLINE(google-explicit-constructor): in an untyped graph, a domain is the whole set.
+  RowSet(Domain row_domain, RowType row_type = {}) : domain(row_domain), type(row_type) {}
+
+  Domain domain;
+  RowType type;
+};
 
 // The indices of the table in operators.cc, which defines them.
 enum class Opcode : uint8_t {
@@ -108,7 +131,10 @@ struct Value {
   uint32_t width = 1;
   std::vector<ValueId> inputs;
   std::vector<double> attributes;
+  // ValueGraph::add_value derives it from the inputs, except for a gather and for rows without any.
+  RowType type = {};
 
+  RowSet get_row_set() const { return {domain, type}; }
   uint32_t get_integer(size_t index) const { return static_cast<uint32_t>(attributes[index]); }
   auto operator<=>(const Value&) const = default;
 };
@@ -119,7 +145,7 @@ class ValueGraph {
   static constexpr ValueId kMaxValueCount = 1 << 17;
 
   // Throws kInvalidArgument beyond kMaxValueCount.
-  ValueId add_value(const Value& value);
+  ValueId add_value(Value value);
 
   const Value& operator[](ValueId id) const { return values_[id]; }
   ValueId get_value_count() const { return values_.size(); }
@@ -145,6 +171,9 @@ class ValueGraph {
   std::map<Value, ValueId> ids_;
 };
 
+// The type that the value's inputs imply, or else its own.
+RowType infer_row_type(const ValueGraph& graph, const Value& value);
+
 // A value with its graph, for building expressions.
 struct Term {
   ValueGraph* graph = nullptr;
@@ -162,7 +191,7 @@ inline Term add_term(ValueGraph& graph, const Value& value) { return {&graph, gr
 Term apply_operator(Opcode opcode, std::initializer_list<Term> inputs, std::vector<double> attributes = {});
 
 // The result has the width of `input`.
-Term change_domain(Opcode opcode, Term input, Domain domain, std::vector<double> attributes = {});
+Term change_domain(Opcode opcode, Term input, RowSet rows, std::vector<double> attributes = {});
 
 // A strided view of each row. `layout` has the offset, then each dimension's size and stride.
 Term make_view(Term input, std::vector<double> layout);
@@ -171,9 +200,9 @@ Term make_view(Term input, std::vector<double> layout);
 Term make_constant_like(Term other, double constant);
 
 // One column.
-Term make_ones(ValueGraph& graph, Domain domain);
+Term make_ones(ValueGraph& graph, RowSet rows);
 
-inline Term gather_endpoint(Term node_rows, Domain edges, uint32_t endpoint) {
+inline Term gather_endpoint(Term node_rows, RowSet edges, uint32_t endpoint) {
   return change_domain(Opcode::kGather, node_rows, edges, {1.0 * endpoint});
 }
 

@@ -180,6 +180,7 @@ ModelSpec make_model_spec(const JobConfig& config, const DatasetInfo& stored_dat
                   dataset.is_link_prediction && !dataset.has_training_negatives};
   }
   spec.series = dataset.series;
+  spec.schema = dataset.schema;
   attach_program(spec);
   // A built-in model computes the same without weights as with weights of 1.
   spec.dataset_has_edge_weights |=

@@ -50,6 +50,17 @@ Bytes encode_predictions(const ModelSpec& spec, std::span<const float> scores) {
 Bytes encode_node_results(const ModelSpec& spec, std::span<const InputNodeId> input_node_ids,
                           const NodeOutputs& outputs, std::span<const InputPairId> input_pair_ids) {
   using Results = proto::NodeResults;
+  // The outputs of a node task have only the target type's rows, which the results number from 0.
+  LargeVector<InputNodeId> target_rows;
+  if (spec.schema.is_typed() && !spec.pairs && !spec.series) {
+    const NodeType& type = spec.schema.node_types[spec.schema.target_type];
+    for (const InputNodeId node : input_node_ids) {
+      if (type.has_node(node)) {
+        target_rows.push_back(node - type.first_node);
+      }
+    }
+    input_node_ids = target_rows;
+  }
   const Bytes predictions = encode_predictions(spec, outputs.scores);
   const std::array<std::pair<int, ByteView>, 5> fields = {
       {{Results::kInputNodeIdsFieldNumber, view_bytes(input_node_ids)},

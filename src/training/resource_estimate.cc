@@ -377,9 +377,10 @@ ModelCosts::ModelCosts(const ModelSpec& model_spec)
       output_weight_count(count_output_weights(spec)) {
   if (const auto& compiled = spec.program) {
     const bool has_steps = spec.config.steps != 0;
-    evaluation_cost = program::compute_pass_cost(compiled->graph, compiled->evaluation_schedule);
-    step_cost = has_steps ? program::compute_pass_cost(compiled->graph, compiled->training_schedule)
-                          : evaluation_cost;
+    evaluation_cost = program::compute_pass_cost(compiled->graph, compiled->evaluation_schedule, spec.schema);
+    step_cost = has_steps
+                    ? program::compute_pass_cost(compiled->graph, compiled->training_schedule, spec.schema)
+                    : evaluation_cost;
     memory_cost =
         program::compute_memory_cost(*compiled, has_steps, std::max<int64_t>(spec.config.threads, 1));
     repeat_window_passes(*this);

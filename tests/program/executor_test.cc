@@ -26,8 +26,8 @@ TEST(ExecutorTest, SumsOverMillionsOfRowsKeepTheirDigits) {
   constexpr float kFeature = 48.85F;
   const CompiledProgram program = compile_program(parse_program(kSumProgram));
   PartitionGraph graph;
-  graph.input_node_ids.assign(kNodeCount, 0);
-  graph.in_edges.offsets.assign(kNodeCount + 1, 0);
+  graph.node_types.push_back({kNodeCount, LargeVector<InputNodeId>(kNodeCount, 0)});
+  graph.relations.emplace_back().in_edges.offsets.assign(kNodeCount + 1, 0);
   ThreadPool pool(1);
   Executor executor(program, std::move(graph), /*has_training=*/true, pool);
   for (const ValueId id : program.list_used_values(/*has_training=*/true)) {
@@ -35,10 +35,9 @@ TEST(ExecutorTest, SumsOverMillionsOfRowsKeepTheirDigits) {
       fill_first_column(executor.get_rows(program.setup_schedule, id), kFeature);
     }
   }
-  const auto run_collective = [](const Value& value, std::span<const MatrixView> rows, Depth,
-                                 const RunLocalWork&) {
-    if (value.opcode == Opcode::kTaskLossGradient) {
-      fill_first_column(rows[0], 1);
+  const auto run_collective = [](const Collective& collective) {
+    if (collective.value.opcode == Opcode::kTaskLossGradient) {
+      fill_first_column(collective.rows[0], 1);
     }
   };
   const double expected = double{kFeature} * kNodeCount;

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from .binary import check_option_names, run_command
 from .errors import CommandError, InputError
+from .graph_schema import format_key
 from .options import StrPath, require_local_path
 
 # The size of one chunk of a conversion, in array elements.
@@ -34,6 +35,8 @@ class Dataset:
             self.edge_feature_count: int = manifest.get("edge_feature_count", 0)
             self.pair_count: int = manifest.get("pair_count", 0)
             self.series: dict[str, Any] | None = manifest.get("series")
+            # The node types and relations of a typed graph.
+            self.schema: dict[str, Any] | None = manifest.get("schema")
             self.output_count: int = manifest["output_count"]
             self.task: str = manifest["task"]
             self.label_names: list[str] = manifest["label_names"]
@@ -62,6 +65,8 @@ def prepare_files(
     """
     from .series_tables import convert_series_tables
 
+    if isinstance(target := options.get("target"), tuple):
+        options["target"] = format_key(target)
     with convert_series_tables(options, output_directory) as flags, convert_command_errors():
         run_command("prepare", [input_path], {**flags, "output": output_directory}, quiet=quiet)
     return Dataset(output_directory)

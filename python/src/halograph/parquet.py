@@ -29,8 +29,8 @@ MaskColumns: TypeAlias = Mapping[Literal["train", "valid", "test"], str]
 def prepare_parquet(
     output_directory: StrPath,
     *,
-    edges: TableSource,
-    nodes: TableSource | None = None,
+    edges: TableSource | Mapping[Any, TableSource],
+    nodes: TableSource | Mapping[str, TableSource] | None = None,
     source_column: str = "source",
     destination_column: str = "destination",
     weight_column: str | None = None,
@@ -60,7 +60,39 @@ def prepare_parquet(
     `edge_split_column` are columns of `pairs` or, without that table, of `edges`. In `ignore_columns`, the
     prefix "edges:" keeps a column of `edges` from being taken for such a target. `series` has the readings
     of a dataset for forecasting, whose columns get their roles as those of a text table do.
+
+    For a typed graph, `nodes` is a dictionary by node type and `edges` by (source, relation, destination).
+    A column is then "KEY:COLUMN", and a parameter of one column takes several with commas between them.
     """
+    if isinstance(edges, Mapping):
+        from .typed_parquet import prepare_typed_tables
+
+        columns_by_flag = {
+            "source_column": source_column,
+            "destination_column": destination_column,
+            "weight_column": weight_column,
+            "id_column": id_column,
+            "split_column": split_column,
+            "sample_weight_column": sample_weight_column,
+            "edge_split_column": edge_split_column,
+        }
+        typed_selections = {
+            name: value.split(",") if isinstance(value, str) else value
+            for name, value in columns_by_flag.items()
+        } | {
+            "feature_columns": feature_columns,
+            "categorical_columns": categorical_columns,
+            "label_columns": label_columns,
+            "ignore_columns": ignore_columns,
+            "edge_feature_columns": edge_feature_columns,
+            "edge_label_columns": edge_label_columns,
+            "pair_columns": pair_columns,
+            "pair_feature_columns": pair_feature_columns,
+        }
+        sources = {"nodes": nodes, "edges": edges, "pairs": pairs, "series": series}
+        return prepare_typed_tables(output_directory, sources, typed_selections, quiet, options)
+    if isinstance(nodes, Mapping):
+        raise UsageError("nodes is a dictionary by node type, so edges must be one by relation")
     from .node_columns import select_columns
     from .pair_tables import PairTargets, format_header, write_pair_table
     from .parquet_table import ParquetTable, Role, translate_locations

@@ -59,6 +59,16 @@ def convert_to_ids(nodes: NDArray[Any], node_ids: Any | None, text_ids: bool) ->
     )
 
 
+def add_type_columns(id_columns: Mapping[str, Any], node_types: Sequence[str]) -> dict[str, Any]:
+    """`node_types` is empty, or has the type of each column's nodes."""
+    columns = {}
+    for index, (name, ids) in enumerate(id_columns.items()):
+        if node_types:
+            columns[f"{name.removesuffix('_id')}_type"] = pa.repeat(node_types[index], len(ids))
+        columns[name] = ids
+    return columns
+
+
 def write_batches(
     path: Path,
     arrays: Mapping[str, NDArray[Any]],
@@ -100,6 +110,7 @@ def write_result_table(
     pair_index: NDArray[Any] | None,
     label_names: Sequence[str],
     text_ids: bool,
+    node_types: Sequence[str] = (),
 ) -> None:
     def make_id_columns(start: int, end: int) -> dict[str, Any]:
         nodes = (
@@ -107,7 +118,9 @@ def write_result_table(
             if pair_index is None
             else {"source": pair_index[0, start:end], "destination": pair_index[1, start:end]}
         )
-        return {name: convert_to_ids(rows, node_ids, text_ids) for name, rows in nodes.items()}
+        return add_type_columns(
+            {name: convert_to_ids(rows, node_ids, text_ids) for name, rows in nodes.items()}, node_types
+        )
 
     write_batches(path, arrays, label_names, make_id_columns)
 
@@ -121,13 +134,15 @@ def write_forecast_table(
     time_zone: str | None,
     channel_names: Sequence[str],
     text_ids: bool,
+    node_types: Sequence[str] = (),
 ) -> None:
     """`times` has the predicted times in the shape [time, horizon]."""
 
     def make_key_columns(start: int, end: int) -> dict[str, Any]:
         sensors, time_indices, steps = np.unravel_index(np.arange(start, end), forecasts.shape[:3])
-        return {
-            "node_id": convert_to_ids(sensor_index[sensors], node_ids, text_ids),
+        return add_type_columns(
+            {"node_id": convert_to_ids(sensor_index[sensors], node_ids, text_ids)}, node_types
+        ) | {
             "time": pa.array(times[time_indices, steps], pa.timestamp("us", time_zone)),
             "horizon": pa.array(steps + 1),
         }

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .errors import InputError
+from .graph_schema import list_node_ranges
 from .options import ModelChoice, StrPath, require_local_path
 
 if TYPE_CHECKING:
@@ -71,24 +72,35 @@ class Results:
         """Returns the last hidden layer."""
         return self._map_array("embeddings.npy", "train, export or predict with embeddings=True")
 
-    def read_node_embeddings(self, weights: ModelChoice = "final") -> NDArray[np.float32]:
-        """Returns the trained columns of each node that belong to the same `weights` of load_model."""
+    def read_node_embeddings(
+        self, weights: ModelChoice = "final", node_type: str | None = None
+    ) -> NDArray[np.float32]:
+        """Returns the trained columns of each row of read_node_ids, for the same `weights` of load_model."""
         if weights not in NODE_EMBEDDING_FILE_NAMES:
             raise InputError(f"weights is {weights!r}, expected 'final' or 'best'")
         return self._map_array(
             NODE_EMBEDDING_FILE_NAMES[weights], f"expected a job with node_embeddings and {weights} weights"
-        )
+        )[self._select_node_rows(node_type)]
 
-    def read_node_ids(self) -> list[str]:
-        """Returns the user's ID of each row. Integer IDs are in decimal."""
+    def read_node_ids(self, node_type: str | None = None) -> list[str]:
+        """Returns the user's ID of each row, or of each node of `node_type`. Integer IDs are in decimal."""
         # A dataset stores no IDs if they equal the row indices. An export that could not read stored IDs
         # has neither of these files.
         has_row_ids = (
             self._has_file("predictions.csv") or self._read_description().get("has_node_ids") is False
         )
         if has_row_ids and not self._has_file("node_ids.txt"):
-            return [str(row) for row in range(self._read_description()["node_count"])]
-        return self._read_lines("node_ids.txt", "export the finished job where its dataset can be read")
+            return [str(row) for row in range(self._read_description()["node_count"])][
+                self._select_node_rows(node_type)
+            ]
+        ids = self._read_lines("node_ids.txt", "export the finished job where its dataset can be read")
+        return ids[self._select_node_rows(node_type)]
+
+    def read_node_types(self) -> list[str]:
+        """Returns the node type of each row of read_node_ids, for a typed graph."""
+        if not (ranges := self._list_node_ranges()):
+            raise InputError(f"{self.directory} has the results of a graph without node types")
+        return [name for name, rows in ranges.items() for _ in rows][self._select_node_rows()]
 
     def has_pairs(self) -> bool:
         """Returns whether the predictions and scores belong to node pairs. Embeddings never do."""
@@ -141,6 +153,7 @@ class Results:
         self._find_file("predictions.csv", "export the finished job where its dataset can be read")
         id_path = self.directory / "node_ids.txt"
         node_ids = read_id_array(id_path, text_ids) if self._has_file(id_path.name) else None
+        node_ids = node_ids if node_ids is None else node_ids[self._select_node_rows()]
         label_names = self.read_label_names() if self._has_file("label_names.txt") else []
         if self.has_forecasts():
             series = self._read_description()["series"]
@@ -158,10 +171,13 @@ class Results:
                 time_zone,
                 label_names,
                 text_ids,
+                self._list_target_types(),
             )
         else:
             pair_index = self.read_pair_index() if self.has_pairs() else None
-            write_result_table(Path(path), arrays, node_ids, pair_index, label_names, text_ids)
+            write_result_table(
+                Path(path), arrays, node_ids, pair_index, label_names, text_ids, self._list_target_types()
+            )
 
     def read_label_names(self) -> list[str]:
         """Returns the name of each class or output column."""
@@ -180,6 +196,26 @@ class Results:
         if weights in WEIGHT_FILE_NAMES:
             self._refuse_foreign_file(WEIGHT_FILE_NAMES[weights], f"the job has no {weights} weights")
         return load_model(self.directory, weights, encoder)
+
+    def _list_node_ranges(self) -> dict[str, range]:
+        schema = self._read_description().get("schema")
+        return list_node_ranges(schema) if schema else {}
+
+    def _list_target_types(self) -> list[str]:
+        """Returns the type of the predicted nodes, or those of the pairs' endpoints, in a typed graph."""
+        schema = self._read_description().get("schema")
+        return schema["target"].split("__")[::2] if schema else []
+
+    def _select_node_rows(self, node_type: str | None = None) -> slice:
+        """The results of a typed node task have only these lines of node_ids.txt."""
+        if node_type is None:
+            types = self._list_target_types()
+            if len(types) != 1 or self.has_forecasts():
+                return slice(None)
+            node_type = types[0]
+        if node_type not in (ranges := self._list_node_ranges()):
+            raise InputError(f"node_type is {node_type!r}, expected one of {list(ranges)}")
+        return slice(ranges[node_type].start, ranges[node_type].stop)
 
     def _read_sensor_index(self) -> NDArray[np.int32]:
         return self._map_array("sensor_index.npy", "export a forecasting job where its dataset can be read")

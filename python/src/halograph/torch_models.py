@@ -15,7 +15,7 @@ import os
 import struct
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any, Literal, TypeAlias
+from typing import Any, Literal
 
 import torch
 from safetensors import safe_open
@@ -23,42 +23,25 @@ from safetensors.torch import load_file, save_file
 from torch import Tensor
 from torch_geometric.nn import GINEConv, TransformerConv, models
 from torch_geometric.nn.models.basic_gnn import BasicGNN
-from torch_geometric.utils import scatter
 
 from .input_hooks import register_input_transforms, register_output_transform, remove_uncaptured_hooks
 from .object_graph import copy_module
 from .options import require_local_path
 from .script_hooks import enable_scripting
+from .standardization import (
+    NO_STANDARDIZATION,
+    Standardization,
+    replace_missing_values,
+    restore_output_units,
+    restore_units,
+    standardize_columns,
+    standardize_edge_attr,
+    standardize_input,
+)
+from .typed_models import TypedGNN, register_typed_replacements, register_typed_standardization
+from .weighted_layers import apply_weighted_sage, sum_weighted_neighbors
 
 WEIGHT_FILE_NAMES = {"final": "model.safetensors", "best": "best_model.safetensors"}
-
-
-# Each entry is [begin, end, offset, scale], optionally followed by a limit for the result.
-Scalings: TypeAlias = list[list[float]]
-Standardization: TypeAlias = Mapping[str, Scalings]
-NO_STANDARDIZATION: Standardization = {"features": [], "targets": []}
-
-
-def standardize_columns(values: Tensor, scalings: Scalings) -> Tensor:
-    result = values.clone() if scalings else values
-    for entry in scalings:
-        begin, end = int(entry[0]), int(entry[1])
-        columns = (values[:, begin:end].double() - entry[2]) / entry[3]
-        result[:, begin:end] = columns.clamp(-entry[4], entry[4]) if len(entry) > 4 else columns
-    return result
-
-
-def standardize_edge_attr(edge_attr: Tensor, dtype: torch.dtype, standardization: Standardization) -> Tensor:
-    columns = edge_attr[:, None] if edge_attr.ndim == 1 else edge_attr
-    return standardize_columns(columns.to(dtype), standardization.get("edge_features", []))
-
-
-def restore_units(values: Tensor, scalings: Scalings) -> Tensor:
-    result = values.clone() if scalings else values
-    for entry in scalings:
-        begin, end = int(entry[0]), int(entry[1])
-        result[:, begin:end] = values[:, begin:end].double() * entry[3] + entry[2]
-    return result
 
 
 def refuse_layerwise_inference(*_arguments: object, **_options: object) -> None:
@@ -150,12 +133,6 @@ class ExtendedGNN(BasicGNN):  # type: ignore[misc]
         return restore_units(self.lin(x) if has_head else x, self.standardization["targets"])
 
 
-def sum_weighted_neighbors(x: Tensor, edge_index: Tensor, edge_weight: Tensor) -> Tensor:
-    """Returns, for each node, the sum of edge_weight * x[source] over its in-edges."""
-    sums: Tensor = scatter(x[edge_index[0]] * edge_weight[:, None], edge_index[1], dim_size=len(x))
-    return sums
-
-
 class ExtendedGCN(ExtendedGNN, models.GCN):  # type: ignore[misc]
     """GCNConv uses edge weights by itself."""
 
@@ -196,20 +173,16 @@ class ExtendedGraphSAGE(ExtendedGNN, models.GraphSAGE):  # type: ignore[misc]
     """The weighted mean divides by the sum of the absolute weights."""
 
     def apply_weighted_layer(self, conv: Any, x: Tensor, edge_index: Tensor, edge_weight: Tensor) -> Tensor:
-        # Relative to their node's largest, weights of any magnitude neither overflow nor underflow.
-        maxima = scatter(edge_weight.abs(), edge_index[1], dim_size=len(x), reduce="max")
-        edge_weight = edge_weight / maxima.where(maxima > 0, 1)[edge_index[1]]
-        degrees = scatter(edge_weight.abs(), edge_index[1], dim_size=len(x))
-        means = sum_weighted_neighbors(x, edge_index, edge_weight) / degrees.where(degrees > 0, 1)[:, None]
-        output: Tensor = conv.lin_l(means) + conv.lin_r(x)
-        return output
+        return apply_weighted_sage(conv, (x, x), edge_index, edge_weight)
 
 
 class ExtendedGIN(ExtendedGNN, models.GIN):  # type: ignore[misc]
     """Edge weights multiply the terms of the sum over the neighbors."""
 
     def apply_weighted_layer(self, conv: Any, x: Tensor, edge_index: Tensor, edge_weight: Tensor) -> Tensor:
-        output: Tensor = conv.nn((1 + conv.eps) * x + sum_weighted_neighbors(x, edge_index, edge_weight))
+        output: Tensor = conv.nn(
+            (1 + conv.eps) * x + sum_weighted_neighbors(x, edge_index, edge_weight, len(x))
+        )
         return output
 
 
@@ -249,13 +222,25 @@ class PairDecoder(torch.nn.Module):
             self.lin_product = torch.nn.Linear(in_channels, in_channels, bias=False)
             self.lin_out = torch.nn.Linear(in_channels, out_channels)
 
-    def forward(self, z: Tensor, edge_label_index: Tensor, pair_attr: Tensor | None = None) -> Tensor:
-        """Returns the scores of each column of ``edge_label_index``, whose features are ``pair_attr``."""
+    def forward(
+        self,
+        z: Tensor,
+        edge_label_index: Tensor,
+        pair_attr: Tensor | None = None,
+        destination_z: Tensor | None = None,
+    ) -> Tensor:
+        """Returns the scores of each column of ``edge_label_index``, whose features are ``pair_attr``.
+
+        ``destination_z`` has the embeddings of the destinations, if they are of another node type.
+        """
         if pair_attr is None and self.lin_edge is not None:
             raise ValueError("pair_attr is None, but the decoder was trained with the pairs' features")
         if pair_attr is not None and self.lin_edge is None:
             raise ValueError("pair_attr is given, but the decoder was trained without the pairs' features")
-        sources, destinations = z[edge_label_index[0]], z[edge_label_index[1]]
+        sources, destinations = (
+            z[edge_label_index[0]],
+            (z if destination_z is None else destination_z)[edge_label_index[1]],
+        )
         products = sources * destinations
         if self.kind == "dot":
             # With two classes, the logit of class 0 is 0.
@@ -282,6 +267,7 @@ MODEL_CLASSES: dict[str, type[torch.nn.Module]] = {
     "halograph.torch_models.ExtendedGINE": ExtendedGINE,
     "halograph.torch_models.ExtendedGraphSAGE": ExtendedGraphSAGE,
     "halograph.torch_models.ExtendedTransformer": ExtendedTransformer,
+    "halograph.typed_models.TypedGNN": TypedGNN,
 }
 
 
@@ -293,6 +279,7 @@ def check_edge_arguments(
 ) -> None:
     """A forward pre-hook. Without it, a missing or ignored argument would silently change the outputs."""
     values = dict(zip(("edge_weight", "edge_attr"), arguments[2:], strict=False)) | options
+    values.setdefault("edge_weight", options.get("edge_weight_dict"))
     for name, subject, is_used in [
         ("edge_weight", "edge weights", bool(description.get("uses_edge_weights"))),
         ("edge_attr", "edge features", "edge_dim" in description["arguments"]),
@@ -318,27 +305,6 @@ def build_encoder(description: Mapping[str, Any]) -> torch.nn.Module:
     return model
 
 
-def standardize_input(scalings: Scalings, values: Tensor) -> Tensor:
-    columns = values[:, None] if values.ndim == 1 else values.flatten(1)
-    return standardize_columns(columns if columns.is_floating_point() else columns.float(), scalings).reshape(
-        values.shape
-    )
-
-
-def replace_missing_values(replacements: list[float], values: Tensor) -> Tensor:
-    """`replacements` are those of the first columns."""
-    if values.layout != torch.strided or not values.is_floating_point():
-        return values
-    # A branch on the values would prevent export_model, torch.export and vmap.
-    columns = values[:, None] if values.ndim == 1 else values.flatten(1)
-    count = min(len(replacements), columns.shape[1])
-    row = torch.tensor(replacements[:count], dtype=values.dtype, device=values.device)
-    result = torch.where(columns[:, :count].isnan(), row, columns[:, :count])
-    if count < columns.shape[1]:
-        result = torch.cat([result, columns[:, count:]], dim=1)
-    return result.reshape(values.shape)
-
-
 def register_replacements(model: Any) -> None:
     """A missing feature gets the value that `prepare` gave it in training, as in `predict`."""
     description = json.loads(model.halograph_metadata.get("halograph_input", "{}"))
@@ -349,15 +315,14 @@ def register_replacements(model: Any) -> None:
         if "1" in preparation.get(key, {}).get("is_used", ""):
             digits = preparation[key]["values"]
             replacements = struct.unpack(f">{len(digits) // 8}f", bytes.fromhex(digits))
-            transforms[name] = functools.partial(replace_missing_values, list(replacements))
+            if "schema" in description:
+                register_typed_replacements(model, description["schema"], list(replacements))
+            else:
+                transforms[name] = functools.partial(replace_missing_values, list(replacements))
     register_input_transforms(model, transforms)
     enable_scripting(model)
     if "edge_attr" in transforms and hasattr(model, "pair_decoder"):
         register_input_transforms(model.pair_decoder, {"pair_attr": transforms["edge_attr"]})
-
-
-def restore_output_units(scalings: Scalings, scores: Tensor) -> Tensor:
-    return restore_units(scores.reshape(len(scores), -1), scalings).reshape(scores.shape)
 
 
 EXTENSION_NAMES = {"residual", "linear_residual", "pre_norm", "input_projection", "standardization"}
@@ -385,6 +350,9 @@ def copy_encoder(description: Mapping[str, Any], encoder: torch.nn.Module) -> to
         name: [[float(number) for number in entry] for entry in scalings]
         for name, scalings in description.get("standardization", NO_STANDARDIZATION).items()
     }
+    if "schema" in description:
+        register_typed_standardization(model, description["schema"], standardization)
+        return model
     inputs = {"x": standardization["features"], "edge_attr": standardization.get("edge_features")}
     register_input_transforms(
         model,

@@ -123,6 +123,10 @@ void add_syntax_flags(CLI::App& command, TableOptions& options) {
 void add_import_flags(CLI::App& command, ImportOptions& options) {
   command.add_option("--ogb-split", options.ogb_split_name, "The directory below split/ of an OGB dataset")
       ->type_name("NAME");
+  command
+      .add_option("--target", options.target,
+                  "In a typed graph, the node type or SOURCE__RELATION__DESTINATION to predict")
+      ->type_name("NAME");
   add_file_flags(command, options.tables);
   add_table_flags(command, options.tables);
 }

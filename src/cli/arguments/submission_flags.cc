@@ -31,7 +31,7 @@ bool has_same_target_kind(const DatasetInfo& training, const DatasetInfo& datase
 }
 
 void imply_task(const DatasetInfo& training, PrepareOptions& options) {
-  if (!options.task && training.feature_count > 0) {
+  if (!options.task && is_input_recorded(training)) {
     options.task = training.task;
     options.import_options.is_link_prediction = training.is_link_prediction;
   }
@@ -66,12 +66,12 @@ void attach_replay_record(Submission& submission) {
 
 // The value of standardize that gives `graph` the units of `training`. Those of other outputs fit no target.
 std::string adapt_standardization(DatasetInfo training, const DatasetInfo& graph) {
-  if (training.feature_count > 0 &&
+  if (is_input_recorded(training) &&
       (training.task != graph.task || training.output_count != graph.output_count)) {
     training.standardization.targets = graph.standardization.targets;
   }
   // The shape of the first layer is then refused.
-  if (training.feature_count > 0 && training.feature_count != graph.feature_count) {
+  if (is_input_recorded(training) && training.feature_count != graph.feature_count) {
     training.standardization.features = graph.standardization.features;
   }
   training.task = graph.task;
@@ -273,7 +273,7 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
     options.model_class_names.clear();
   }
   // New layers, and weights that record no input, get the dataset's standardization.
-  if (options.is_fine_tuning && (has_new_output_layer_ || training.feature_count == 0)) {
+  if (options.is_fine_tuning && (has_new_output_layer_ || !is_input_recorded(training))) {
     options.scaling.outlier_policy = given_scaling.outlier_policy;
     imply_scaling_options(submission.config, options.scaling);
   }
@@ -332,7 +332,7 @@ JobConfig SubmissionFlags::match_initial_weights(const Submission& submission, D
   nlohmann::json architecture =
       read_architecture(initial_weights_path_, settings.value("model", nlohmann::json()) == kProgramModel);
   if (!has_new_output_layer_ && has_same_target_kind(training, dataset) &&
-      !settings.contains("model_outputs") && training.feature_count > 0 &&
+      !settings.contains("model_outputs") && is_input_recorded(training) &&
       dataset.output_count < training.output_count &&
       has_classes_of_model(dataset, training.task, training.output_count)) {
     settings["model_outputs"] = format_model_outputs(training);
@@ -348,7 +348,7 @@ JobConfig SubmissionFlags::match_initial_weights(const Submission& submission, D
   view_config.standardize =
       parse_job_config({{"standardize", settings.value("standardize", nlohmann::json("auto"))}}).standardize;
   const DatasetInfo graph = view_dataset_info(view_config, dataset);
-  if (has_new_output_layer_ || (training.feature_count > 0 && !has_same_target_kind(training, dataset))) {
+  if (has_new_output_layer_ || (is_input_recorded(training) && !has_same_target_kind(training, dataset))) {
     training.standardization.targets = graph.standardization.targets;
   }
   // A captured module is the encoder alone, so it gets a decoder unless its weights have one.
@@ -360,7 +360,7 @@ JobConfig SubmissionFlags::match_initial_weights(const Submission& submission, D
       adopt_edge_features(graph, training);
     }
   }
-  if (training.feature_count > 0 || architecture.value("standardize", nlohmann::json()) == "off") {
+  if (is_input_recorded(training) || architecture.value("standardize", nlohmann::json()) == "off") {
     view_config.standardize = "auto";
     architecture["standardize"] = adapt_standardization(training, view_dataset_info(view_config, dataset));
   }
@@ -394,6 +394,16 @@ JobConfig SubmissionFlags::match_initial_weights(const Submission& submission, D
 void SubmissionFlags::attach_initial_weights(Submission& submission, bool is_from_input_files) const {
   const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
   DatasetInfo training = read_input_description(initial_weights_path_);
+  if (is_input_recorded(training)) {
+    GraphSchema schema = training.schema;
+    // The tensors of all node types and relations exist whatever the target is.
+    if (has_new_output_layer_ && schema.node_types.size() == dataset.schema.node_types.size() &&
+        schema.relations.size() == dataset.schema.relations.size()) {
+      schema.target_type = dataset.schema.target_type;
+      schema.target_relation = dataset.schema.target_relation;
+    }
+    require_equal_types(schema, dataset.schema);
+  }
   submission.config = match_initial_weights(submission, training, dataset);
   const DatasetInfo graph = view_dataset_info(submission.config, dataset);
   const ModelSpec spec = make_model_spec(submission.config, graph);
@@ -406,7 +416,7 @@ void SubmissionFlags::attach_initial_weights(Submission& submission, bool is_fro
   if (!allows_foreign_weights_ && !is_captured(spec.config) && !submission.replay) {
     check_formulas_are_recorded(initial_weights_path_);
   }
-  if (!allows_mismatch_ && training.feature_count > 0) {
+  if (!allows_mismatch_ && is_input_recorded(training)) {
     check_feature_names(training, graph);
     check_edge_feature_names(spec, training, graph);
     check_endpoint_names(training, graph);
@@ -423,7 +433,7 @@ void SubmissionFlags::attach_initial_weights(Submission& submission, bool is_fro
           get_task_name(graph.task), get_task_name(training.task));
     }
   }
-  if (!allows_mismatch_ && (training.feature_count > 0 || is_result_file(initial_weights_path_))) {
+  if (!allows_mismatch_ && (is_input_recorded(training) || is_result_file(initial_weights_path_))) {
     check_value_rules(training, graph);
   }
   if (!allows_mismatch_ && !is_from_input_files) {

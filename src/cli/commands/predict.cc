@@ -135,6 +135,7 @@ void check_pair_features_match_training(const ModelSpec& spec, const DatasetInfo
 
 // Returns the settings with which the model computes on `graph` what it computed on `training`.
 JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, const DatasetInfo& graph) {
+  require_equal_types(training.schema, graph.schema);
   if (graph.feature_count != training.feature_count) {
     throw_error(ErrorCode::kInvalidArgument,
                 "the model has {} features, but the dataset has {} features; repeat the column flags of the "
@@ -312,6 +313,9 @@ void run_predict_command(const PredictFlags& flags) {
                             {"selection_metric", training_summary.at("selection_metric")}};
   if (graph.pair_count > 0) {
     summary["pair_count"] = graph.pair_count;
+  }
+  if (graph.schema.is_typed()) {
+    summary["schema"] = format_graph_schema(graph.schema);
   }
   if (graph.series) {
     summary["series"] = format_series_info(*graph.series);

@@ -30,6 +30,17 @@ void print_dataset_summary(const PrepareOptions& options, const DatasetInfo& inf
   fmt::print("  graph     {} nodes, {} directed edges{}, {} features, {} shards\n", info.node_count,
              info.edge_count, info.has_edge_weights ? " with weights" : "", info.feature_count,
              info.shard_offsets.size() - 1);
+  const GraphSchema& schema = info.schema;
+  for (const NodeType& type : schema.node_types) {
+    fmt::print("  type      {}: {} nodes, {} features\n", type.name, type.node_count, type.feature_count);
+  }
+  for (size_t relation = 0; relation < schema.relations.size(); ++relation) {
+    fmt::print("  relation  {}: {} edges\n", schema.format_relation_key(relation),
+               schema.relations[relation].edge_count);
+  }
+  if (schema.is_typed()) {
+    fmt::print("  target    {}\n", schema.format_target());
+  }
   if (info.edge_feature_count > 0) {
     fmt::print("  edges     {} features\n", info.edge_feature_count);
   }

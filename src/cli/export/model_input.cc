@@ -5,6 +5,7 @@
 #include "cli/notice.h"
 #include "common/error.h"
 #include "dataset/import/fields.h"
+#include "dataset/input_description.h"
 #include "dataset/preparation_migration.h"
 #include "model/architecture.h"
 
@@ -67,6 +68,9 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
   options.min_sparse_feature_count = training.feature_count;
   options.unnamed_feature_count = training.feature_name_hashes.unnamed_count;
   options.model_class_names = training.label_names;
+  if (training.schema.is_typed() && options.import_options.target.empty()) {
+    options.import_options.target = training.schema.format_target();
+  }
   if (options.known_vocabularies.is_empty()) {
     options.known_vocabularies = training.preparation.vocabularies;
   }
@@ -76,7 +80,7 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
   options.model_endpoint_columns = training.preparation.endpoint_columns;
   // Only the releases after 0.4.0 record has_added_reverse_edges.
   options.import_options.tables.ignores_names_after_numbers =
-      training.feature_count > 0 && !training.preparation.has_added_reverse_edges.has_value();
+      is_input_recorded(training) && !training.preparation.has_added_reverse_edges.has_value();
   options.keeps_unit_weights = training.has_edge_weights;
   options.allows_negative_weights |= training.has_negative_edge_weights;
   options.rules = training.preparation.rules;
@@ -86,7 +90,7 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
   }
   // The job uses the model's standardization, and the same input should give the same dataset.
   if (const auto& [features, targets, edge_features] = training.standardization;
-      training.feature_count > 0 || training.series) {
+      is_input_recorded(training) || training.series) {
     const bool clips_outliers = has_limits(features) || has_limits(targets) || has_limits(edge_features);
     options.scaling.outlier_policy =
         options.scaling.outlier_policy.value_or(clips_outliers ? OutlierPolicy::kClip : OutlierPolicy::kKeep);
@@ -137,7 +141,7 @@ void check_reverse_edges(const DatasetInfo& training, const DatasetInfo& graph) 
                 "--undirected, or pass --allow-mismatch if its edges have a direction");
   }
   // Weights without a feature count are of another program, or of release 0.1.0.
-  const bool is_model_directed = training.feature_count > 0 && !has_reverse_edges(training) &&
+  const bool is_model_directed = is_input_recorded(training) && !has_reverse_edges(training) &&
                                  !training.preparation.is_direction_unknown;
   if (const std::optional<bool> has_added_edges = graph.preparation.has_added_reverse_edges;
       is_model_directed && has_reverse_edges(graph) && has_added_edges != false) {

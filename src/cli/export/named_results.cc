@@ -167,7 +167,8 @@ class PredictionFormatter {
   // Returns the lines of the rows, without the last line break.
   template <typename AppendRow>
   std::string format_rows(uint64_t first_row, uint64_t row_count, const AppendRow& append_row) const {
-    const std::vector<std::string> ids = ids_.read_ids(first_row, row_count);
+    const std::vector<std::string> ids =
+        ids_.read_ids(select_result_nodes(dataset_).first_node + first_row, row_count);
     std::vector<float> values(row_count * predictions_.get_column_count());
     predictions_.read_rows(first_row, std::span(values));
     std::vector<float> scores(scores_ ? row_count : 0);

@@ -97,8 +97,8 @@ void download_node_results(ApiClient& client, const SavedJob& job, const std::fi
                get_score_width(job.spec));
   }
   if (job.spec.config.output_embeddings) {
-    add_matrix(NodeResults::kEmbeddingsFieldNumber, kEmbeddingsFileName, job.dataset.node_count,
-               get_embedding_width(job.spec));
+    add_matrix(NodeResults::kEmbeddingsFieldNumber, kEmbeddingsFileName,
+               select_result_nodes(job.dataset).node_count, get_embedding_width(job.spec));
   }
 
   std::vector<proto::Piece> pieces;

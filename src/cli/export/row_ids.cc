@@ -59,7 +59,8 @@ void write_id_files(const Dataset& dataset, const std::filesystem::path& directo
   }
 }
 
-RowIdReader::RowIdReader(const DatasetInfo& dataset, const std::filesystem::path& directory) {
+RowIdReader::RowIdReader(const DatasetInfo& dataset, const std::filesystem::path& directory)
+    : schema_(dataset.schema) {
   if (dataset.pair_count > 0 || dataset.series) {
     row_nodes_.emplace(directory / (dataset.series ? kSensorIndexFileName : kPairIndexFileName));
     nodes_per_row_ = dataset.series ? 1 : 2;
@@ -79,6 +80,11 @@ RowIdReader::RowIdReader(const DatasetInfo& dataset, const std::filesystem::path
 }
 
 std::vector<std::string> RowIdReader::list_column_names() const {
+  if (schema_.is_typed()) {
+    return nodes_per_row_ == 2
+               ? std::vector<std::string>{"source_type", "source", "destination_type", "destination"}
+               : std::vector<std::string>{"node_type", "node_id"};
+  }
   return nodes_per_row_ == 2 ? std::vector<std::string>{"source", "destination"}
                              : std::vector<std::string>{"node_id"};
 }
@@ -100,6 +106,19 @@ std::vector<std::string> RowIdReader::read_ids(uint64_t first_row, uint64_t row_
   } else {
     std::iota(nodes.begin(), nodes.end(), first_row);
   }
+  std::vector<std::string> ids = read_node_ids(nodes);
+  if (!schema_.is_typed()) {
+    return ids;
+  }
+  std::vector<std::string> entries;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    entries.push_back(schema_.node_types[schema_.get_node_type(nodes[index])].name);
+    entries.push_back(std::move(ids[index]));
+  }
+  return entries;
+}
+
+std::vector<std::string> RowIdReader::read_node_ids(std::span<const int64_t> nodes) const {
   std::vector<std::string> ids(nodes.size());
   if (!lines_.is_open()) {
     std::ranges::transform(nodes, ids.begin(), [](int64_t node) { return std::to_string(node); });
@@ -111,7 +130,8 @@ std::vector<std::string> RowIdReader::read_ids(uint64_t first_row, uint64_t row_
       __builtin_prefetch(lines_.data() + offsets[index]);
     }
     std::ranges::transform(offsets, ids.begin(), [&](uint64_t offset) { return read_line(offset); });
-  } else {
+  } else if (!nodes.empty()) {
+    const uint64_t first_row = nodes[0];
     uint64_t offset = line_offsets_.at(first_row / lines_per_offset_);
     for (uint64_t index = 0; index < first_row % lines_per_offset_; ++index) {
       read_line(offset);

@@ -26,16 +26,18 @@ class RowIdReader {
  public:
   RowIdReader(const DatasetInfo& dataset, const std::filesystem::path& directory);
 
-  // "node_id", or "source" and "destination".
+  // "node_id", or "source" and "destination". In a typed graph, a column with the node's type precedes each.
   std::vector<std::string> list_column_names() const;
 
-  // Row by row, with one ID per column.
+  // Row by row, with one entry per column. Without pairs or sensors, the rows are all nodes.
   std::vector<std::string> read_ids(uint64_t first_row, uint64_t row_count) const;
 
  private:
+  std::vector<std::string> read_node_ids(std::span<const int64_t> nodes) const;
   // Advances `offset` to the next line.
   std::string_view read_line(uint64_t& offset) const;
 
+  GraphSchema schema_;
   // The nodes of each pair or sensor.
   std::optional<NpyReader> row_nodes_;
   uint64_t nodes_per_row_ = 1;

@@ -78,6 +78,10 @@ StepTimes time_sample(const JobConfig& config, DatasetInfo info, const SamplePar
 std::optional<StepCalibration> calibrate_step_time(const ModelSpec& spec, const DatasetInfo& info,
                                                    const PartitionSize& size, const JobLayout& layout,
                                                    const SampleSource& make_sample) {
+  // The copies of a sample would not keep their nodes' types.
+  if (info.schema.is_typed()) {
+    return std::nullopt;
+  }
   const uint32_t worker_count = layout.partition_count;
   const auto is_within = [&](const PartitionSize& sample_size, double seconds, uint64_t byte_count) {
     const ResourceEstimate estimate = estimate_resources(spec, sample_size, layout);

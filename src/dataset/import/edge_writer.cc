@@ -44,10 +44,8 @@ void check_first_row_is_an_edge(const Table& table, uint64_t node_count, uint64_
 
 }  // namespace
 
-EdgeWriter::EdgeWriter(const NodeDictionary& dictionary, std::string node_source, ImportContext& context,
-                       bool writes_pairs)
-    : dictionary_(dictionary),
-      node_source_(std::move(node_source)),
+EdgeWriter::EdgeWriter(std::array<EndpointNodes, 2> nodes, ImportContext& context, bool writes_pairs)
+    : nodes_(std::move(nodes)),
       context_(context),
       writes_pairs_(writes_pairs),
       endpoints_(context.output_directory / (writes_pairs ? kPairIndexInputName : "edge_index.npy")) {}
@@ -56,7 +54,9 @@ void EdgeWriter::append_table(const EdgeTable& edges, const TableOptions& option
   // The results have a row for every row of a table of pairs.
   const bool skips_unknown_edges = options.skips_unknown_edges && !writes_pairs_;
   // Where the edges define the nodes, one of the first row's may occur nowhere else.
-  check_header_is_no_row(edges.table, edges.endpoint_columns, options.has_text_ids ? 1 : 2, dictionary_);
+  const bool has_one_type = &nodes_[0].dictionary == &nodes_[1].dictionary;
+  check_header_is_no_row(edges.table, std::span(edges.endpoint_columns).first(has_one_type ? 2 : 1),
+                         options.has_text_ids || !has_one_type ? 1 : 2, nodes_[0].dictionary);
   const LaterHeaderCheck later_headers(edges);
   PairTargetWriter targets(edges.table, edges.targets, options, context_);
   if (edges.weight_column && !weights_) {
@@ -75,15 +75,15 @@ void EdgeWriter::append_table(const EdgeTable& edges, const TableOptions& option
         feature_columns.get_names();
     context_.findings.missing_edge_feature_policy = "mean";
   }
-  const EndpointResolver resolver(edges.table, edges.endpoint_columns, dictionary_, node_source_);
+  const EndpointResolver resolver(edges.table, edges.endpoint_columns, nodes_);
   const auto parse_row = [&](const Row& row, EdgeBatch& batch) {
     // The other values of a skipped edge may be invalid, so its lookups are not deferred.
     if (!skips_unknown_edges) {
       resolver.add_row(row, batch.endpoints);
     } else if (!resolver.add_row_if_known(row, batch.endpoints)) {
-      if (std::ranges::none_of(edges.endpoint_columns, [&](size_t column) {
-            const NodeKey key = dictionary_.parse_key(row, column);
-            return key.text.empty() || dictionary_.find_node(key);
+      if (std::ranges::none_of(std::array{0, 1}, [&](size_t endpoint) {
+            const NodeKey key = nodes_[endpoint].dictionary.parse_key(row, edges.endpoint_columns[endpoint]);
+            return key.text.empty() || nodes_[endpoint].dictionary.find_node(key);
           })) {
         later_headers.check_skipped_row(row);
       }
@@ -119,7 +119,7 @@ void EdgeWriter::append_table(const EdgeTable& edges, const TableOptions& option
     skipped_count += batch.skipped_count;
   });
   targets.finish_files(get_edge_count());
-  check_first_row_is_an_edge(edges.table, dictionary_.get_node_count(), get_edge_count());
+  check_first_row_is_an_edge(edges.table, nodes_[0].dictionary.get_node_count(), get_edge_count());
   if (skipped_count > 0) {
     context_.findings.notes.push_back(fmt::format("{}: skipped {} edges with an unknown node ID.",
                                                   edges.table.get_path().native(), skipped_count));
@@ -132,7 +132,7 @@ void EdgeWriter::append_array(const std::filesystem::path& path) {
     throw_error(ErrorCode::kInvalidArgument, "{} has shape {}, expected (edge_count, 2)", path.native(),
                 format_npy_shape(array.get_header().shape));
   }
-  check_dtype_holds_node_ids(array, dictionary_.get_node_count());
+  check_dtype_holds_node_ids(array, nodes_[0].dictionary.get_node_count());
   const uint64_t element_count = array.get_row_count() * 2;
   std::vector<int64_t> ids;
   std::vector<InputNodeId> endpoints;
@@ -141,10 +141,11 @@ void EdgeWriter::append_array(const std::filesystem::path& path) {
     array.read_rows(first / 2, std::span(ids));
     endpoints.clear();
     for (const int64_t id : ids) {
-      const std::optional<InputNodeId> node = dictionary_.find_node({id});
+      const auto& [dictionary, node_source] = nodes_[endpoints.size() % 2];
+      const std::optional<InputNodeId> node = dictionary.find_node({id});
       if (!node) {
         throw_error(ErrorCode::kInvalidArgument, "{}, row {}: {} is an unknown node ID: it is not in {}",
-                    path.native(), (first + endpoints.size()) / 2, id, node_source_);
+                    path.native(), (first + endpoints.size()) / 2, id, node_source);
       }
       endpoints.push_back(*node);
     }

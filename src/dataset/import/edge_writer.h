@@ -6,7 +6,7 @@
 #include <string>
 
 #include "dataset/import/edge_table.h"
-#include "dataset/import/node_dictionary.h"
+#include "dataset/import/endpoint_resolver.h"
 #include "dataset/npy.h"
 
 namespace halograph {
@@ -16,8 +16,12 @@ class EdgeWriter {
  public:
   // `dictionary` and `context` must outlive the writer. `node_source` says in messages what defines the
   // nodes. If it `writes_pairs`, the files are edge_label_index.npy and edge_label_features.npy.
-  EdgeWriter(const NodeDictionary& dictionary, std::string node_source, ImportContext& context,
-             bool writes_pairs = false);
+  EdgeWriter(const NodeDictionary& dictionary, const std::string& node_source, ImportContext& context,
+             bool writes_pairs = false)
+      : EdgeWriter({{{dictionary, node_source}, {dictionary, node_source}}}, context, writes_pairs) {}
+
+  // For sources and destinations that are numbered separately.
+  EdgeWriter(std::array<EndpointNodes, 2> nodes, ImportContext& context, bool writes_pairs);
 
   // Throws kInvalidArgument for a negative weight and, unless options.skips_unknown_edges applies, for an
   // unknown ID. A table with targets must be the only one.
@@ -31,8 +35,7 @@ class EdgeWriter {
   void finish_files() const;
 
  private:
-  const NodeDictionary& dictionary_;
-  std::string node_source_;
+  std::array<EndpointNodes, 2> nodes_;
   ImportContext& context_;
   bool writes_pairs_;
   NpyWriter<InputNodeId> endpoints_;

@@ -22,13 +22,20 @@ struct EndpointBatch {
   std::vector<uint64_t> pending_line_numbers;
 };
 
+// The nodes among which an endpoint's IDs are looked up.
+struct EndpointNodes {
+  const NodeDictionary& dictionary;
+  // Says in messages what defines them.
+  std::string source;
+};
+
 // Thread-safe.
 class EndpointResolver {
  public:
-  // `node_source` says in messages what defines the nodes. The references must outlive the resolver.
-  EndpointResolver(const Table& table, std::array<size_t, 2> columns, const NodeDictionary& dictionary,
-                   const std::string& node_source)
-      : table_(table), columns_(columns), dictionary_(dictionary), node_source_(node_source) {}
+  // The references must outlive the resolver.
+  EndpointResolver(const Table& table, std::array<size_t, 2> columns,
+                   const std::array<EndpointNodes, 2>& nodes)
+      : table_(table), columns_(columns), nodes_(nodes) {}
 
   // May leave the row pending. Throws kInvalidArgument for an unknown ID in this row or an earlier one.
   void add_row(const Row& row, EndpointBatch& batch) const;
@@ -40,10 +47,15 @@ class EndpointResolver {
   bool add_row_if_known(const Row& row, EndpointBatch& batch) const;
 
  private:
+  NodeKey parse_key(const Row& row, size_t endpoint) const {
+    return nodes_[endpoint].dictionary.parse_key(row, columns_[endpoint]);
+  }
+  // `keys` alternate between the endpoints.
+  void find_nodes(std::span<const NodeKey> keys, std::span<InputNodeId> nodes) const;
+
   const Table& table_;
   std::array<size_t, 2> columns_;
-  const NodeDictionary& dictionary_;
-  const std::string& node_source_;
+  const std::array<EndpointNodes, 2>& nodes_;
 };
 
 }  // namespace halograph

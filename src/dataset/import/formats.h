@@ -27,4 +27,11 @@ void import_dgl_chunks(const std::filesystem::path& metadata_path, ImportContext
 // published benchmarks.
 void import_npz_file(const std::filesystem::path& path, ImportContext& context);
 
+// Whether `path` is a directory with an entry edges/SOURCE__RELATION__DESTINATION.
+bool is_typed_input(const std::filesystem::path& path);
+
+// Sets context.findings.schema and the members after it.
+void import_typed_graph(const std::filesystem::path& directory, const ImportOptions& options,
+                        ImportContext& context);
+
 }  // namespace halograph

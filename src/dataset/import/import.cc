@@ -78,6 +78,18 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
   if (!std::filesystem::exists(input)) {
     throw_error(ErrorCode::kNotFound, "the input {} does not exist", input.native());
   }
+  context.refuses_missing_features = options.missing_features == "refuse";
+  context.replaces_missing_features = !options.missing_features.empty() && !context.refuses_missing_features;
+  if (is_typed_input(input)) {
+    import_typed_graph(input, options, context);
+    return context.output_directory;
+  }
+  if (!options.target.empty()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the target is {:?}, but {} is not a typed graph, which has nodes/TYPE.csv and "
+                "edges/SOURCE__RELATION__DESTINATION.csv",
+                options.target, input.native());
+  }
   const bool is_directory = std::filesystem::is_directory(input);
   const InputFormat format = !options.tables.edges_file.empty() ? InputFormat::kTables
                              : is_directory                     ? detect_directory_format(input)
@@ -99,8 +111,6 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
   }
   validate_pair_flags(options.tables, context);
   context.selects_features = !options.tables.feature_columns.empty();
-  context.refuses_missing_features = options.missing_features == "refuse";
-  context.replaces_missing_features = !options.missing_features.empty() && !context.refuses_missing_features;
   switch (format) {
     case InputFormat::kNumpyLayout:
       for (const std::filesystem::path& path : list_part_files(input)) {

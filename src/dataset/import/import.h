@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/graph_schema.h"
 #include "common/parallel.h"
 #include "dataset/preparation.h"
 #include "dataset/progress.h"
@@ -108,6 +109,8 @@ struct ImportOptions {
   bool ignores_labels = false;
   // The targets are the edges, or pairs that are labeled 1 for a link and 0 for none.
   bool is_link_prediction = false;
+  // In a typed graph, the node type or the key of the relation that has the targets. Empty infers it.
+  std::string target;
 };
 
 // What an import finds out besides the arrays.
@@ -151,6 +154,11 @@ struct ImportFindings {
   // ImportOptions::missing_features, or its default for this input.
   std::string missing_feature_policy = "refuse";
   std::string missing_edge_feature_policy = "refuse";
+  // Of a typed graph, without the edge counts. Its layout has the edges, the pairs and the IDs of all types,
+  // whose other files are each in a layout of their own.
+  GraphSchema schema;
+  std::vector<std::filesystem::path> type_directories;
+  std::vector<ImportFindings> type_findings;
 };
 
 // What every importer works with.
@@ -176,6 +184,7 @@ struct ImportContext {
   ValueRules rules;
   // Whether PrepareOptions::is_undirected has a value.
   bool is_direction_stated = false;
+  bool is_undirected = false;
   // Whether the input is for a link model whose edge list may have had rows with label 0.
   bool may_list_negatives = false;
   EndpointColumns model_endpoint_columns;  // As in PrepareOptions.

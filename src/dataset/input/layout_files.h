@@ -9,6 +9,8 @@ namespace halograph {
 
 constexpr const char* kPairIndexInputName = "edge_label_index.npy";
 constexpr const char* kPairLabelsInputName = "edge_labels.npy";
+// Only the import of a typed graph writes it.
+constexpr const char* kEdgeRelationsInputName = "edge_relations.npy";
 constexpr const char* kSeriesInputName = "series.npy";
 constexpr const char* kTimestampsInputName = "timestamps.npy";
 constexpr const char* kSeriesNodeIndexInputName = "series_node_index.npy";

@@ -264,7 +264,7 @@ class Derivation {
     }
     omit_files({kSampleWeightFile.rows, kSampleWeightFile.blocks});
     if (targets.sample_weights) {
-      writer.write_sample_weights(*targets.sample_weights, manifest_);
+      writer.write_sample_weights(targets, manifest_);
     } else if (parent_.get_info().has_sample_weights) {
       findings_.notes.emplace_back(
           "warning: the sample weights are dropped with the labels that they belong to");
@@ -357,6 +357,12 @@ class Derivation {
 
 PrepareResult derive_dataset(const PrepareOptions& options, const fs::path& import_directory,
                              StagingDirectory& staging) {
+  if (open_dataset(options.input_path)->get_info().schema.is_typed() ||
+      !options.import_options.target.empty()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "no typed dataset can be derived from {}; prepare the changed input files instead",
+                options.input_path.native());
+  }
   validate_derivation(options);
   if (options.series != SeriesOptions() || open_dataset(options.input_path)->get_info().series) {
     return derive_series_dataset(options, staging);

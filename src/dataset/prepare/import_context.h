@@ -31,6 +31,7 @@ inline ImportContext make_import_context(const PrepareOptions& options,
           .assignment_file = options.assignment_file,
           .rules = options.rules,
           .is_direction_stated = options.is_undirected.has_value(),
+          .is_undirected = options.is_undirected.value_or(false),
           .may_list_negatives = options.may_list_negatives,
           .model_endpoint_columns = options.model_endpoint_columns,
           .model_link_label_column = options.model_link_label_column,
@@ -47,6 +48,9 @@ inline ImportFindings finish_import(const PrepareOptions& options, ImportContext
   if (!options.import_options.missing_features.empty()) {
     context.findings.missing_feature_policy = options.import_options.missing_features;
     context.findings.missing_edge_feature_policy = options.import_options.missing_features;
+    for (ImportFindings& findings : context.findings.type_findings) {
+      findings.missing_feature_policy = options.import_options.missing_features;
+    }
   }
   return std::move(context.findings);
 }

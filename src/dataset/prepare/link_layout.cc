@@ -88,7 +88,9 @@ void write_remaining_edges(const fs::path& directory, const EdgeInput& edges,
                            const RowSelection& removed_edges, const fs::path& output_directory,
                            Workspace& workspace) {
   if (removed_edges.count_rows() == 0) {
-    link_files(directory, {"edge_index.npy", "edge_weight.npy", kEdgeFeatures.file_name}, output_directory);
+    link_files(directory,
+               {"edge_index.npy", "edge_weight.npy", kEdgeFeatures.file_name, kEdgeRelationsInputName},
+               output_directory);
     return;
   }
   const NpyWriter<InputNodeId> writer(output_directory / "edge_index.npy");
@@ -103,7 +105,7 @@ void write_remaining_edges(const fs::path& directory, const EdgeInput& edges,
     writer.write_values_at(2 * (first_row - removed_edges.count_rows_before(first_row)), nodes);
   });
   writer.finish_file({2, edges.get_edge_count() - removed_edges.count_rows()}, /*is_fortran_order=*/true);
-  for (const char* name : {"edge_weight.npy", kEdgeFeatures.file_name}) {
+  for (const char* name : {"edge_weight.npy", kEdgeFeatures.file_name, kEdgeRelationsInputName}) {
     if (fs::exists(directory / name)) {
       const NpyReader reader(directory / name);
       check_row_count(reader.get_path(), reader.get_row_count(), edges.get_edge_count(), edges.get_path());

@@ -36,6 +36,11 @@ struct LinkGraph {
   RowSelection* removed_edges = nullptr;
   // Likewise null for a dataset.
   const EdgeInput* input_edges = nullptr;
+  // In a typed graph, the types of the links' sources and destinations.
+  std::optional<std::array<NodeType, 2>> endpoint_types;
+
+  // A link between two types has a fixed direction.
+  bool joins_two_types() const { return endpoint_types && endpoint_types->front() != endpoint_types->back(); }
 };
 
 std::span<const LinkRecord> select_records(std::span<const LinkRecord> records, LinkOrigin origin) {
@@ -66,7 +71,9 @@ class LinkSplitter {
         options_(options),
         workspace_(workspace),
         holds_out_edges_(graph.removed_edges != nullptr && !options.model_pair_feature_count),
-        sides_(options.ignores_node_sides ? std::nullopt : find_link_sides(graph, pairs, workspace)) {}
+        sides_(options.ignores_node_sides || graph.endpoint_types
+                   ? std::nullopt
+                   : find_link_sides(graph, pairs, workspace)) {}
 
   // Returns false, and writes nothing, if the input of a trained model reveals the labels.
   bool write_pairs(const fs::path& output_directory, std::vector<std::string>& notes) {
@@ -106,7 +113,7 @@ class LinkSplitter {
  private:
   // A list may have the training links in both directions, and the negatives or held-out links in one.
   bool is_remaining_graph_symmetric() const {
-    if (!holds_out_edges_) {
+    if (!holds_out_edges_ || graph_.joins_two_types()) {
       return false;
     }
     std::atomic<uint64_t> asymmetry = 0;
@@ -150,8 +157,9 @@ class LinkSplitter {
       group_records();
       if (const uint64_t required_count = count_required_negatives();
           accepted_candidates_.count_rows() >= required_count || revealed_link_count_ > 0 ||
-          candidate_count_ / 2 > (sides_ ? 2 * sides_->count_possible_pairs()
-                                         : uint64_t{graph_.node_count} * graph_.node_count)) {
+          candidate_count_ / 2 >
+              (sides_ ? 2 * sides_->count_possible_pairs()
+                      : uint64_t{get_endpoint_nodes(0).node_count} * get_endpoint_nodes(1).node_count)) {
         return required_count;
       }
     }
@@ -184,13 +192,23 @@ class LinkSplitter {
     notes.push_back("warning: no metrics are reported for " + message);
   }
 
+  NodeType get_endpoint_nodes(size_t endpoint) const {
+    return graph_.endpoint_types ? NodeType{.first_node = graph_.endpoint_types->at(endpoint).first_node,
+                                            .node_count = graph_.endpoint_types->at(endpoint).node_count}
+                                 : NodeType{.node_count = graph_.node_count};
+  }
+
+  InputNodeId select_node(size_t endpoint, uint64_t bits) const {
+    const NodeType nodes = get_endpoint_nodes(endpoint);
+    return nodes.first_node + bits % nodes.node_count;
+  }
+
   InputEdge draw_candidate(uint64_t index) const {
     const uint64_t source_bits = hash_keys(options_.seed, kCandidateStream, index, 0);
     const uint64_t destination_bits = hash_keys(options_.seed, kCandidateStream, index, 1);
     return sides_ ? sides_->select_pair(source_bits, destination_bits,
                                         hash_keys(options_.seed, kSideStream, index))
-                  : InputEdge{static_cast<InputNodeId>(source_bits % graph_.node_count),
-                              static_cast<InputNodeId>(destination_bits % graph_.node_count)};
+                  : InputEdge{select_node(0, source_bits), select_node(1, destination_bits)};
   }
 
   void scan_candidates(const VisitEdges& visit_pairs) const {
@@ -331,15 +349,20 @@ std::optional<uint64_t> split_links(const fs::path& directory, const EdgeInput& 
   if (lacks_labels(directory, options)) {
     link_unlabeled_pairs(directory, output_directory);
   } else {
-    LinkPairs pairs(make_link_input(directory, edges, output_directory / "input", options, findings),
-                    edges.get_node_count(),
-                    options.is_undirected == true || summarize_edges(edges, workspace).is_symmetric, options,
-                    findings, workspace);
     LinkGraph graph{.name = edges.get_path(),
                     .node_count = edges.get_node_count(),
                     .edge_count = edges.get_edge_count(),
                     .removed_edges = &removed_edges,
                     .input_edges = &edges};
+    if (const GraphSchema& schema = findings.schema; schema.is_typed()) {
+      const auto [source_type, destination_type] = schema.get_target_types();
+      graph.endpoint_types = {schema.node_types[source_type], schema.node_types[destination_type]};
+    }
+    LinkPairs pairs(make_link_input(directory, edges, output_directory / "input", options, findings),
+                    edges.get_node_count(),
+                    !graph.joins_two_types() &&
+                        (options.is_undirected == true || summarize_edges(edges, workspace).is_symmetric),
+                    options, findings, workspace);
     if (!has_equal_endpoints(pairs.get_input().endpoints, edges, workspace)) {
       graph.scan_edges = [&](const VisitEdges& visit_edges) {
         edges.scan_numbered_edges(workspace, visit_edges);

@@ -17,9 +17,19 @@ struct NodeInput {
   // The facts of the nodes, with their standardization. Appends a note for that to `notes`.
   DatasetInfo describe_nodes(const ScalingOptions& options, std::vector<std::string>& notes) const;
 
-  FeatureInput features;
-  // Unlabeled if the input has pairs.
+  // Those of all columns, or none unless every column has one.
+  std::vector<std::string> list_feature_names() const;
+
+  // Both follow the last read of the features.
+  void record_features(Preparation& preparation) const;
+  bool has_missing_values() const;
+
+  GraphSchema schema;
+  // One matrix, or one for each node type that has features.
+  std::vector<FeatureInput> features;
+  // Of the nodes from first_target_row on. Unlabeled if the input has pairs.
   TargetInput targets;
+  InputNodeId first_target_row = 0;
 };
 
 // Adds the facts and the standardization of `features` to `info`, and a note for the latter to `notes`.

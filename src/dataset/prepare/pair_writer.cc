@@ -449,6 +449,32 @@ void write_node_sides(const fs::path& input_directory, std::span<const GlobalNod
   }
 }
 
+// A job replaces an endpoint of a link with one of these nodes of its type. There is one from each of equally
+// long ranges of the type's nodes, so every partition owns its share.
+void write_typed_candidates(std::span<const GlobalNodeId> global_ids, uint64_t seed,
+                            const fs::path& directory, DatasetManifest& manifest) {
+  constexpr size_t kMaxCandidateCount = 16384;
+  const GraphSchema& schema = manifest.info.schema;
+  const std::array<NodeTypeId, 2> types = schema.get_target_types();
+  const size_t type_count = types[0] == types[1] ? 1 : 2;
+  Bytes bytes;
+  for (size_t endpoint = 0; endpoint < types.size(); ++endpoint) {
+    const NodeType& type = schema.node_types[types[endpoint]];
+    const std::span type_nodes =
+        global_ids.subspan(type.first_node, endpoint < type_count ? type.node_count : 0);
+    LargeVector<GlobalNodeId> nodes(type_nodes.begin(), type_nodes.end());
+    std::ranges::sort(nodes);
+    std::vector<GlobalNodeId> candidates(std::min(nodes.size(), kMaxCandidateCount / type_count));
+    for (size_t index = 0; index < candidates.size(); ++index) {
+      const size_t begin = index * nodes.size() / candidates.size();
+      const size_t end = (index + 1) * nodes.size() / candidates.size();
+      candidates[index] = nodes[begin + convert_to_index(hash_keys(seed, endpoint, index), end - begin)];
+    }
+    ByteWriter(bytes).write_sized(candidates);
+  }
+  AuxiliaryFileWriter(directory, kTypedCandidatesFileName, manifest).finish_file(bytes);
+}
+
 void check_edge_sample(const EdgeSample& sample, const DatasetInfo& info, const PrepareOptions& options,
                        const fs::path& scratch_directory, ImportFindings& findings) {
   if (sample.values.empty()) {
@@ -526,6 +552,9 @@ void write_pairs(const PairInput& pairs, const PairGraph& graph, const PrepareOp
   writer.finish_files(manifest);
   write_pair_nodes(pairs.endpoints, directory, manifest, workspace.get_progress());
   write_node_sides(pairs.endpoints.get_path().parent_path(), graph.global_ids, directory, manifest);
+  if (info.schema.is_typed()) {
+    write_typed_candidates(graph.global_ids, options.seed, directory, manifest);
+  }
   info.has_training_negatives = info.is_link_prediction && statistics.has_training_negatives;
   if (own_features) {
     own_features->report_missing_values(notes);

@@ -43,14 +43,22 @@ uint64_t compute_reserved_bytes(uint64_t node_count, uint64_t edge_count, uint64
          kBytesPerShardGraphEdge * std::min(2 * edge_count, kMaxShardGraphEdgeCount);
 }
 
-uint32_t count_nodes(const fs::path& directory) {
+NodeType join_node_types(const GraphSchema& schema) {
+  const NodeType& last = schema.node_types.back();
+  return {.node_count = last.first_node + last.node_count,
+          .feature_count = last.first_feature + last.feature_count};
+}
+
+NodeType describe_layout(const fs::path& directory) {
   for (const char* file_name : {"edge_index.npy", "features.npy"}) {
     if (!fs::exists(directory / file_name)) {
       throw_error(ErrorCode::kNotFound, "input {} has no {}, which the NumPy layout requires",
                   directory.native(), file_name);
     }
   }
-  return FeatureInput(directory, {}, "refuse").get_row_count();
+  const FeatureInput features(directory, {}, "refuse");
+  return {.node_count = static_cast<uint32_t>(features.get_row_count()),
+          .feature_count = features.get_column_count()};
 }
 
 void copy_node_ids(const fs::path& input_directory, const fs::path& directory, DatasetManifest& manifest) {
@@ -113,14 +121,22 @@ std::optional<FeatureInput> open_edge_features(const fs::path& directory, const 
 void write_nodes(const PrepareOptions& options, const NodeInput& nodes, const NodeWriter& writer,
                  std::span<ShardEntry> shard_table, DatasetManifest& manifest) {
   const DatasetInfo& info = manifest.info;
-  const bool has_feature_file =
+  const bool has_feature_files =
+      info.schema.is_typed() ||
       info.node_count * info.feature_count * sizeof(float) >= options.min_feature_file_bytes;
-  writer.write_node_file(nodes.targets, has_feature_file ? nullptr : &nodes.features, shard_table);
-  if (has_feature_file) {
-    writer.add_feature_file(nodes.features, manifest);
+  writer.write_node_file(nodes.targets, has_feature_files ? nullptr : nodes.features.data(), shard_table,
+                         nodes.first_target_row);
+  if (has_feature_files && !info.schema.is_typed()) {
+    writer.add_feature_file(nodes.features[0], manifest);
+  }
+  auto features = nodes.features.begin();
+  for (size_t type = 0; type < info.schema.node_types.size(); ++type) {
+    if (info.schema.node_types[type].feature_count > 0) {
+      writer.write_type_features(*features++, type, manifest);
+    }
   }
   if (nodes.targets.sample_weights) {
-    writer.write_sample_weights(*nodes.targets.sample_weights, manifest);
+    writer.write_sample_weights(nodes.targets, manifest, nodes.first_target_row);
   }
 }
 
@@ -140,6 +156,8 @@ LargeVector<GlobalNodeId> write_shards(const PrepareOptions& options, const Node
   EdgeSummary summary = summarize_edges(edges, workspace);
   info.has_edge_weights = edges.has_weights();
   info.has_negative_edge_weights = summary.has_negative_weights;
+  // The reverse of a typed edge may be in another relation than it should.
+  summary.is_symmetric &= !info.schema.is_typed();
   const bool adds_reverse_edges = options.is_undirected.value_or(false) && !summary.is_symmetric;
 
   progress.begin_phase("sorting edges", 0.18, (summary.is_symmetric ? 2 : 3) * edges.get_edge_count());
@@ -155,10 +173,13 @@ LargeVector<GlobalNodeId> write_shards(const PrepareOptions& options, const Node
                                      : options.rules.matches_reverse_edges_by_count
                                          ? ReverseEdges::kMatchedByCount
                                          : ReverseEdges::kMatchedByValue;
-  WrittenEdges written =
-      write_edge_blocks(directory, edges, edge_features, reverse_edges, sharding, shard_table, workspace);
+  WrittenEdges written = write_edge_blocks(directory, edges, edge_features, info.schema, reverse_edges,
+                                           sharding, shard_table, workspace);
 
   info.is_symmetric = written.is_symmetric;
+  for (size_t relation = 0; relation < info.schema.relations.size(); ++relation) {
+    info.schema.relations[relation].edge_count = written.relation_edge_counts[relation];
+  }
   info.preparation.has_rule_dependent_features = written.differs_from_count;
   for (const ShardEntry& entry : shard_table) {
     info.edge_count += entry.edge_count;
@@ -217,8 +238,11 @@ ConvertedInput convert_input(const PrepareOptions& options, const fs::path& impo
           compute_reserved_bytes(node_count, kMaxShardGraphEdgeCount, /*feature_count=*/0));
     }
   };
-  fs::path directory = complete_series_layout(
-      import_input(options.input_path, options.import_options, context), options.series, context);
+  fs::path directory = import_input(options.input_path, options.import_options, context);
+  if (context.findings.schema.is_typed()) {
+    return {std::move(directory), finish_import(options, context)};
+  }
+  directory = complete_series_layout(directory, options.series, context);
   if (options.model_pair_feature_count && !has_pair_files(directory)) {
     link_graph_files(std::exchange(directory, import_directory), import_directory);
     fs::create_symlink("edge_index.npy", directory / kPairIndexInputName);
@@ -242,15 +266,13 @@ void update_degree_features(const fs::path& directory, const EdgeInput& edges, b
 
 // `info` describes the written shards.
 Preparation describe_preparation(const PrepareOptions& options, const ImportFindings& findings,
-                                 const FeatureInput& features,
-                                 const std::optional<FeatureInput>& edge_features, const EdgeInput& edges,
-                                 const DatasetInfo& info) {
+                                 const NodeInput& nodes, const std::optional<FeatureInput>& edge_features,
+                                 const EdgeInput& edges, const DatasetInfo& info) {
   const bool has_added_degrees = findings.has_generated_features && !options.rules.has_input_row_degrees &&
                                  info.edge_count > edges.get_edge_count();
   Preparation preparation{
       .rules = options.rules,
       .has_rule_dependent_features = info.preparation.has_rule_dependent_features || has_added_degrees ||
-                                     features.has_unsampled_means() ||
                                      (edge_features && edge_features->has_unsampled_means()),
       .has_unequal_reverse_edges = options.is_undirected.value_or(false) && !info.is_symmetric,
       .has_added_reverse_edges = info.edge_count > edges.get_edge_count(),
@@ -265,10 +287,10 @@ Preparation describe_preparation(const PrepareOptions& options, const ImportFind
   // Unless training used a mean, NaN in an array stays an error for its model.
   if (options.import_options.missing_features == "zero") {
     preparation.missing_features = "zero";
-  } else if (features.has_missing_values() || (edge_features && edge_features->has_missing_values())) {
+  } else if (nodes.has_missing_values() || (edge_features && edge_features->has_missing_values())) {
     preparation.missing_features = "mean";
   }
-  features.record_replacements(/*first_column=*/0, preparation.feature_replacements);
+  nodes.record_features(preparation);
   if (edge_features) {
     edge_features->record_replacements(/*first_column=*/0, preparation.edge_feature_replacements);
   }
@@ -281,8 +303,14 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
     options.assignment_file = input.findings.reordered_assignment_file;
   }
   fs::path input_directory = input.directory;
-  select_series_input(input_directory, options);
-  const uint32_t node_count = count_nodes(input_directory);
+  const GraphSchema& schema = input.findings.schema;
+  // It has the arrays of the series.
+  const fs::path& target_directory = schema.is_typed() && !schema.target_relation
+                                         ? input.findings.type_directories[schema.target_type]
+                                         : input.directory;
+  select_series_input(target_directory, options);
+  const NodeType all_nodes = schema.is_typed() ? join_node_types(schema) : describe_layout(input_directory);
+  const uint32_t node_count = all_nodes.node_count;
   EdgeInput edges(input_directory, node_count, options.allows_negative_weights);
   if (!input.findings.are_endpoint_ids_checked && !options.import_options.tables.has_shared_ids) {
     if (const auto description =
@@ -291,12 +319,10 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
                   kSharedIdsAdvice);
     }
   }
-  Workspace workspace(
-      staging.get_scratch_path(), get_thread_count(options), options.memory_limit_bytes,
-      compute_reserved_bytes(node_count, edges.get_edge_count(),
-                             NpyReader(input_directory / kNodeFeatures.file_name).get_column_count()) +
-          compute_pair_memory_bytes(input_directory, options),
-      options.report_progress);
+  Workspace workspace(staging.get_scratch_path(), get_thread_count(options), options.memory_limit_bytes,
+                      compute_reserved_bytes(node_count, edges.get_edge_count(), all_nodes.feature_count) +
+                          compute_pair_memory_bytes(input_directory, options),
+                      options.report_progress);
 
   ImportFindings findings = input.findings;
   const bool splits_links = options.import_options.is_link_prediction;
@@ -316,7 +342,7 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
   workspace.get_progress().begin_phase("reading labels", 0.01, 1);
   const NodeInput nodes(input_directory, options, findings);
   DatasetManifest manifest{nodes.describe_nodes(options.scaling, findings.notes)};
-  omit_last_feature_names(nodes.features.get_names(), options.unnamed_feature_count, manifest.info);
+  omit_last_feature_names(nodes.list_feature_names(), options.unnamed_feature_count, manifest.info);
   const std::optional<FeatureInput> edge_features =
       open_edge_features(input_directory, edges, options, findings, manifest.info);
   copy_node_ids(input_directory, staging.get_path(), manifest);
@@ -331,8 +357,10 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
       write_shards(options, nodes, edges, edge_features ? &*edge_features : nullptr, staging.get_path(),
                    manifest, workspace);
   DatasetInfo& info = manifest.info;
-  info.preparation = describe_preparation(options, findings, nodes.features, edge_features, edges, info);
-  nodes.features.report_missing_values(findings.notes);
+  info.preparation = describe_preparation(options, findings, nodes, edge_features, edges, info);
+  for (const FeatureInput& features : nodes.features) {
+    features.report_missing_values(findings.notes);
+  }
   if (edge_features) {
     edge_features->report_missing_values(findings.notes);
   }
@@ -352,10 +380,12 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
 
   info.preparation.has_label_copies = findings.has_label_copies;
   if (const fs::path& path = options.series.input_path; !path.empty()) {
-    const bool shares_node_rows = path == input.directory || path == options.input_path;
+    const bool shares_node_rows = path == target_directory || path == options.input_path;
+    const ImportFindings& target_findings =
+        schema.is_typed() ? findings.type_findings[schema.target_type] : findings;
     add_series(options,
                {staging.get_path(), write_manifest()->get_info().shard_offsets, global_ids,
-                shares_node_rows && !findings.has_distinct_node_ids},
+                shares_node_rows && !target_findings.has_distinct_node_ids},
                manifest, findings.notes, workspace);
   }
 

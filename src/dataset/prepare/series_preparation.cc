@@ -114,9 +114,11 @@ class SeriesPreparation {
     info_.task = Task::kRegression;
     info_.output_count = columns.channel_count;
     info_.label_names = columns.channel_names;
+    std::vector<InputNodeId> sensor_nodes = columns.sensor_nodes;
+    std::ranges::for_each(sensor_nodes, [&](InputNodeId& node) { node += get_sensor_type().first_node; });
     manifest_.series_storage.chunk_step_count = choose_chunk_step_count(series);
-    const SensorLayout layout(columns.sensor_nodes, graph_.global_ids, graph_.shard_offsets);
-    write_sensor_files(layout, columns.sensor_nodes, graph_.directory, manifest_);
+    const SensorLayout layout(sensor_nodes, graph_.global_ids, graph_.shard_offsets);
+    write_sensor_files(layout, sensor_nodes, graph_.directory, manifest_);
     write_steps(*source, layout, columns.sensor_nodes, /*chunk_keys=*/{});
     describe_periods(options_.scaling);
     check_new_readings(/*first_step=*/0);
@@ -184,10 +186,22 @@ class SeriesPreparation {
     manifest_.auxiliary_files.erase(name);
   }
 
+  // The nodes that may have a sensor. A source numbers them from 0.
+  NodeType get_sensor_type() const {
+    return info_.schema.is_typed() ? info_.schema.node_types[info_.schema.target_type]
+                                   : NodeType{.node_count = static_cast<uint32_t>(info_.node_count)};
+  }
+
   std::unique_ptr<ReadingSource> open_readings(const fs::path& path, const SeriesColumns* earlier_columns) {
-    NodeIdList node_ids{graph_.directory, info_.node_count};
+    NodeIdList node_ids{graph_.directory, get_sensor_type().node_count};
     if (info_.has_node_ids) {
-      node_ids.scan_ids = std::bind_front(scan_text_lines, graph_.directory / kNodeIdsFileName);
+      node_ids.scan_ids = [this, type = get_sensor_type()](const NodeIdList::VisitId& visit_id) {
+        scan_text_lines(graph_.directory / kNodeIdsFileName, [&](uint64_t line_number, std::string_view id) {
+          if (type.has_node(line_number - 1)) {
+            visit_id(line_number - type.first_node, id);
+          }
+        });
+      };
     }
     std::unique_ptr<ReadingSource> source =
         open_source(path, {series_options_, options_.import_options.tables, node_ids, graph_.shares_node_rows,

@@ -19,6 +19,7 @@ struct WrittenEdges {
   bool is_symmetric = false;
   // ReverseEdges::kMatchedByValue gave other edges than kMatchedByCount would.
   bool differs_from_count = false;
+  std::vector<uint64_t> relation_edge_counts;
 };
 
 // Added reverses give each direction of a pair of nodes as many edges as the more frequent one has. Among
@@ -26,9 +27,11 @@ struct WrittenEdges {
 enum class ReverseEdges { kNone, kMatchedByValue, kMatchedByCount };
 
 // Writes edges.bin and fills the edge members of `shard_table`. `features` is null, or has one row per edge.
+// The edges of a typed `schema` have kEdgeRelationsInputName beside them. A reverse is then an edge of the
+// reverse relation.
 WrittenEdges write_edge_blocks(const std::filesystem::path& directory, const EdgeInput& input,
-                               const FeatureInput* features, ReverseEdges reverse_edges,
-                               const Sharding& sharding, std::span<ShardEntry> shard_table,
-                               Workspace& workspace);
+                               const FeatureInput* features, const GraphSchema& schema,
+                               ReverseEdges reverse_edges, const Sharding& sharding,
+                               std::span<ShardEntry> shard_table, Workspace& workspace);
 
 }  // namespace halograph

@@ -8,7 +8,7 @@ import torch
 from torch import Tensor
 
 from .integers import convert_type, divide_integers, is_integer, round_down
-from .program import UnsupportedOperationError, Value
+from .program import JOINED_INDEX, UnsupportedOperationError, Value, get_kind
 from .rules import Call, register_rule
 from .symbols import Operand, Symbol, join_domains, make_references
 
@@ -210,10 +210,16 @@ def compare_endpoints(call: Call, left: Symbol, right: Symbol) -> Symbol:
     values = [*context.list_values(left), *context.list_values(right)]
     if len(values) != 2 or any(value.operator not in ("endpoint", "node_index") for value in values):
         raise UnsupportedOperationError("it compares a node index with something other than an endpoint")
-    if values[0] != values[1] and domain == "edge":
+    if values[0] != values[1] and len(set(context.graph.get_endpoint_domains(domain))) > 1:
+        if any(JOINED_INDEX not in value.attributes for value in values):
+            raise UnsupportedOperationError(
+                "it compares the indices of two node types; between those, pass add_self_loops=False"
+            )
+        index = context.builder.add_constant([0])
+    elif values[0] != values[1] and get_kind(domain) == "edge":
         index = context.builder.add_value(Value("is_loop", domain, 1))
     else:
-        index = context.builder.add_constant([values[0] == values[1] or domain == "loop"])
+        index = context.builder.add_constant([values[0] == values[1] or get_kind(domain) == "loop"])
     return left.replace_references(make_references(index, ()).expand(left.references.shape))
 
 

@@ -12,18 +12,21 @@ from typing import Any
 import safetensors.torch
 import torch
 from torch.nn.attention import SDPBackend, sdpa_kernel
+from torch_geometric.data import HeteroData
 
 from ..errors import InputError, UnsupportedModelError
+from ..graph_schema import Target
 from .label_checks import has_probability_scores, verify_missing_labels
 from .module_checks import require_plain_tensors
 from .prediction_columns import select_predictions
 from .python_state import PythonState
-from .recording import LossFunction, Recorder, Recording, Subject, UnsupportedDataAttribute, select_arguments
+from .recording import LossFunction, Recorder, Recording, Subject
 from .repetition import compress_values
-from .sample_graph import SampleGraph, generate_sample_graphs, list_inputs, select_example_subgraph
+from .sample_graph import Example, SampleGraph, UnsupportedDataAttribute
 from .size_branches import find_size_expressions, require_size_independence
 from .source_location import describe_location
 from .symbolic_sizes import SizeObserver
+from .typed_graph import TypedExample
 from .verification import (
     require_standard_gradients,
     verify_evaluation,
@@ -36,17 +39,17 @@ MAX_EXAMPLE_ROW_COUNT = 20_000
 MAX_EXAMPLE_ELEMENT_COUNT = 1 << 28
 
 
-def initialize_lazy_tensors(module: torch.nn.Module, example_data: Any) -> None:
+def initialize_lazy_tensors(module: torch.nn.Module, example: Example) -> None:
     if any(map(torch.nn.parameter.is_lazy, itertools.chain(module.parameters(), module.buffers()))):
-        inputs = list_inputs(example_data) | {"edge_index": example_data.edge_index}
+        graph = example.select_subgraph(MAX_EXAMPLE_ROW_COUNT)
         modes = {submodule: submodule.training for submodule in module.modules()}
         with torch.no_grad():
-            module.eval()(**select_arguments(module, inputs))
+            module.eval()(**graph.select_arguments(module, graph.tensors))
         for submodule, is_training in modes.items():
             submodule.training = is_training
 
 
-def adapt_loss(loss: LossFunction, example_data: Any) -> LossFunction:
+def adapt_loss(loss: LossFunction, example: Example) -> LossFunction:
     """Returns a function of the scores, the labels and the sample weights, which `loss` need not accept."""
     signature = inspect.signature(loss.forward if isinstance(loss, torch.nn.Module) else loss)
 
@@ -59,7 +62,7 @@ def adapt_loss(loss: LossFunction, example_data: Any) -> LossFunction:
 
     # Another optional parameter, such as `weight` of cross_entropy, has another meaning.
     for name in signature.parameters.keys() & {"sample_weight", "sample_weights"}:
-        if getattr(example_data, "sample_weight", None) is not None or not accepts_arguments(2):
+        if example.has_sample_weights() or not accepts_arguments(2):
             return lambda scores, labels, weights, name=name: loss(scores, labels, **{name: weights})
     if accepts_arguments(2):
         return lambda scores, labels, _: loss(scores, labels)
@@ -148,10 +151,10 @@ def disable_fused_layers() -> Iterator[None]:
         backend.enabled = was_enabled
 
 
-def record_repeatedly(subject: Subject, example_data: Any, widths: set[int]) -> Recording:
+def record_repeatedly(subject: Subject, example: Example, widths: set[int]) -> Recording:
     """The second graph reveals what the module keeps from the first."""
     torch.default_generator.manual_seed(0)
-    graphs = generate_sample_graphs(example_data, widths, has_labels=subject.loss is not None)
+    graphs = example.generate_graphs(widths, has_labels=subject.loss is not None)
     perturb_parameters(subject.module)
     first_graph = next(graphs)
     program = record_on_graph(subject, first_graph).program
@@ -170,20 +173,20 @@ def record_repeatedly(subject: Subject, example_data: Any, widths: set[int]) -> 
     return record_on_graph(subject, graph)
 
 
-def verify_program(module: torch.nn.Module, example_data: Any, recording: Recording) -> None:
+def verify_program(module: torch.nn.Module, example: Example, recording: Recording) -> None:
     verify_recording(recording)
     width = sum(entry[2] for entry in recording.program["values"] if entry[1] != "global")
     row_count = min(
         MAX_EXAMPLE_ROW_COUNT, max(MAX_EXAMPLE_ELEMENT_COUNT // width, recording.graph.node_count)
     )
-    verify_evaluation(module, recording.program, select_example_subgraph(example_data, row_count))
+    verify_evaluation(module, recording.program, example.select_subgraph(row_count))
 
 
-def record_verified_program(subject: Subject, example_data: Any, widths: set[int]) -> Recording:
+def record_verified_program(subject: Subject, example: Example, widths: set[int]) -> Recording:
     with subject.state.isolate_changes():
-        recording = record_repeatedly(subject, example_data, widths)
+        recording = record_repeatedly(subject, example, widths)
         try:
-            verify_program(subject.module, example_data, recording)
+            verify_program(subject.module, example, recording)
         except UnsupportedModelError as error:
             if recording.has_float64_values:
                 raise UnsupportedModelError(
@@ -193,9 +196,7 @@ def record_verified_program(subject: Subject, example_data: Any, widths: set[int
             # replace the first, because a module may require float32, or derive constants from its type.
             with use_default_dtype(torch.float64), subject.state.isolate_changes():
                 try:
-                    verify_program(
-                        subject.module, example_data, record_repeatedly(subject, example_data, widths)
-                    )
+                    verify_program(subject.module, example, record_repeatedly(subject, example, widths))
                 except UnsupportedModelError:
                     raise error from None
         require_standard_gradients(recording)
@@ -221,23 +222,24 @@ def capture_model(
     example_data: Any,
     loss: LossFunction | None,
     prediction_columns: Sequence[int] | None,
+    target: Target | None = None,
 ) -> str:
     """Returns the text of the verified program."""
-    inputs = list_inputs(example_data)
-    node_input_name = next((name for name in ("series", "node_embeddings") if name in inputs), "x")
-    for name in [node_input_name, "edge_index", *([] if loss is None else ["y"])]:
-        if getattr(example_data, name, None) is None:
-            raise UnsupportedModelError(
-                f"example_data has no attribute {name}, expected a Data object with it"
-            )
-    adapted_loss = None if loss is None else adapt_loss(loss, example_data)
-    initialize_lazy_tensors(module, example_data)
+    if isinstance(example_data, HeteroData):
+        example: Example = TypedExample(example_data, target)
+    elif target is None:
+        example = Example(example_data)
+    else:
+        raise UnsupportedModelError(f"target is {target!r}, but example_data is no HeteroData")
+    example.require_inputs(has_labels=loss is not None)
+    adapted_loss = None if loss is None else adapt_loss(loss, example)
+    initialize_lazy_tensors(module, example)
     require_plain_tensors(module)
-    widths = {size for name, tensor in inputs.items() for size in tensor.shape[name != "time_features" :]}
+    widths = example.list_widths()
     widths.update(*(tensor.shape for tensor in module.state_dict().values()))
     subject = Subject(module, adapted_loss, find_training_modes(module, loss), PythonState(module, loss))
     with disable_fused_layers():
-        recording = record_verified_program(subject, example_data, widths)
+        recording = record_verified_program(subject, example, widths)
     recording.program = select_predictions(recording, prediction_columns)
     with use_default_dtype(torch.float64):
         if has_probability_scores(recording):

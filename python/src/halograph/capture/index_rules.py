@@ -4,6 +4,7 @@ A self-loop that the module appends has the node's own index at both ends. It is
 gathering and scattering leave it as it is, and a program needs no operator that changes the graph.
 """
 
+import collections
 import functools
 import math
 from collections.abc import Sequence
@@ -13,7 +14,15 @@ import torch
 
 from .element_rules import convert_sum, stop_gradient
 from .integers import apply_overflow, divide_integers, is_integer
-from .program import DESTINATION, MAX_EXACT_INTEGER, UnsupportedOperationError, Value
+from .program import (
+    DESTINATION,
+    JOINED_INDEX,
+    MAX_EXACT_INTEGER,
+    UnsupportedOperationError,
+    Value,
+    get_kind,
+    replace_kind,
+)
 from .reduction_rules import compute_sum, sum_rows
 from .rules import Call, register_rule
 from .shape_rules import require_column_axes
@@ -47,9 +56,25 @@ def is_single_graph_index(call: Call, table: Symbol, axis: int, index: Symbol) -
     )
 
 
-def require_node_axis(symbol: Symbol, axis: int) -> None:
-    if not symbol.is_row_axis(axis) or symbol.domains != ("node",) or symbol.references.shape[axis] != 1:
-        raise UnsupportedOperationError("it applies node indices to an axis that is not that of the nodes")
+def locate_nodes(call: Call, row_index: Value) -> tuple[str, tuple[str, ...]]:
+    """Returns the domain of the nodes that an endpoint or node_index selects, and those that it counts."""
+    graph, domain = call.context.graph, row_index.domain
+    if row_index.operator == "endpoint":
+        domain = graph.get_endpoint_domains(domain)[int(row_index.attributes[0])]
+    return domain, graph.list_node_domains() if JOINED_INDEX in row_index.attributes else (domain,)
+
+
+def require_node_axis(call: Call, symbol: Symbol, axis: int, index: Symbol) -> None:
+    for part in index.split_domains():
+        _, domains = locate_nodes(call, read_row_index(call, part))
+        if (
+            not symbol.is_row_axis(axis)
+            or symbol.domains != domains
+            or symbol.references.shape[axis] != len(domains)
+        ):
+            raise UnsupportedOperationError(
+                "it applies node indices to an axis that is not that of the nodes"
+            )
 
 
 def gather_rows(call: Call, table: Symbol, axis: int, index: Symbol) -> Symbol:
@@ -58,10 +83,12 @@ def gather_rows(call: Call, table: Symbol, axis: int, index: Symbol) -> Symbol:
         references = table.references
         if not is_single_graph_index(call, table, axis, index):
             row_index = read_row_index(call, part)
-            require_node_axis(table, axis)
+            require_node_axis(call, table, axis, part)
+            nodes = table.split_domains()[table.domains.index(locate_nodes(call, row_index)[0])]
+            references = nodes.references
             if row_index.operator == "endpoint":
                 rows = context.builder.change_domain(
-                    "gather", context.build_rows(table), row_index.domain, row_index.attributes
+                    "gather", context.build_rows(nodes), row_index.domain, row_index.attributes[:1]
                 )
                 references = make_references(rows, references.shape)
         parts.append(Symbol(references, axis % table.rank, part.domains))
@@ -160,7 +187,9 @@ def filter_edges(call: Call, symbol: Symbol, mask: Symbol) -> Symbol:
     for part, mask_part in zip(symbol.split_domains(), mask.split_domains(), strict=True):
         condition = context.build_value(mask_part.references)
         if (operator := context.builder.values[condition].operator) in ("is_loop", "is_non_loop"):
-            parts.append(context.restrict_edges(part, operator.removeprefix("is_")))
+            parts.append(
+                context.restrict_edges(part, replace_kind(part.domains[0], operator.removeprefix("is_")))
+            )
         elif context.builder.is_constant(condition, 1):
             parts.append(part)
         elif not context.builder.is_constant(condition, 0):
@@ -191,17 +220,28 @@ def index_symbol(call: Call, table: Symbol, indices: Sequence[Symbol | None]) ->
 
 def reduce_rows(call: Call, rows: Symbol, index: Symbol, is_maximum: bool = False) -> Symbol:
     """Returns each node's sum or maximum of the `rows` whose `index` is that node."""
-    context, results = call.context, []
+    context = call.context
     if rows.domains != index.domains:
         raise UnsupportedOperationError("its index does not have the rows of its source")
+    results: dict[str, list[Symbol]] = collections.defaultdict(list)
     for part, index_part in zip(rows.split_domains(), index.split_domains(), strict=True):
         row_index, value = read_row_index(call, index_part), context.build_rows(part)
+        domain, all_domains = locate_nodes(call, row_index)
         if row_index.operator == "endpoint":
             operator = "max_edges" if is_maximum else "sum_edges"
-            value = context.builder.change_domain(operator, value, "node", row_index.attributes)
-        results.append(Symbol(make_references(value, part.references.shape), part.row_axis, ("node",)))
-    return functools.reduce(
-        functools.partial(context.apply_operator, "maximum" if is_maximum else "add"), results
+            value = context.builder.change_domain(operator, value, domain, row_index.attributes[:1])
+        results[domain].append(
+            Symbol(make_references(value, part.references.shape), part.row_axis, (domain,))
+        )
+    combine = functools.partial(context.apply_operator, "maximum" if is_maximum else "add")
+    identity = context.convert_operand(-math.inf if is_maximum else 0).references.expand(
+        part.references.shape
+    )
+    return join_domains(
+        [
+            functools.reduce(combine, results[domain] or [Symbol(identity, part.row_axis, (domain,))])
+            for domain in all_domains
+        ]
     )
 
 
@@ -217,7 +257,7 @@ def add_rows(call: Call, target: Symbol, axis: int, index: Symbol, rows: Symbol,
     if is_single_graph_index(call, target, axis, index):
         sums = sum_rows(call, rows)
     else:
-        require_node_axis(target, axis)
+        require_node_axis(call, target, axis, index)
         sums = reduce_rows(call, rows, index)
     return convert_sum(call, apply("add", target, apply("multiply", sums, alpha)))
 
@@ -232,7 +272,7 @@ def scatter_rows(
     reduction: str,
     include_self: bool = True,
 ) -> Symbol:
-    require_node_axis(target, axis)
+    require_node_axis(call, target, axis, index)
     apply, count = call.context.apply_operator, count_indexed_rows(call, rows, index)
     if reduction in ("sum", "mean"):
         result = convert_sum(
@@ -254,7 +294,11 @@ def scatter_rows(
         result = apply("multiply", result, sign)
     else:
         raise UnsupportedOperationError(f"its reduction is {reduction!r}, expected sum, mean, amax or amin")
-    return result if include_self or "node" in index.domains else apply("select", count, result, target)
+    return (
+        result
+        if include_self or "node" in map(get_kind, index.domains)
+        else apply("select", count, result, target)
+    )
 
 
 def replace_domains(call: Call, target: Symbol, mask: Symbol, rows: Symbol) -> Symbol:
@@ -289,10 +333,12 @@ def assign_rows(
         return add_rows(call, target, axis, index, rows)
     if index.dtype == torch.bool:
         return replace_domains(call, target, index, rows)
-    if index.domains != ("loop",):
+    if list(map(get_kind, index.domains)) != ["loop"] or len(target.domains) > 1:
         raise UnsupportedOperationError("it assigns by index, which only the weights of self-loops may do")
-    require_node_axis(target, axis)
+    require_node_axis(call, target, axis, index)
     context, count = call.context, count_indexed_rows(call, rows, index)
-    value = context.builder.change_domain("single_loop", context.build_rows(rows), "node", (DESTINATION,))
-    assigned = Symbol(make_references(value, rows.references.shape), rows.row_axis, ("node",))
+    value = context.builder.change_domain(
+        "single_loop", context.build_rows(rows), target.domains[0], (DESTINATION,)
+    )
+    assigned = Symbol(make_references(value, rows.references.shape), rows.row_axis, target.domains)
     return context.apply_operator("select", count, assigned, target)

@@ -8,7 +8,7 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from .program import INFINITY
+from .program import INFINITY, get_kind
 from .sample_graph import SampleGraph
 
 # The arguments are the inputs, then the attributes.
@@ -83,6 +83,7 @@ class Interpreter:
         self, graph: SampleGraph, tensors: Sequence[Tensor], dropout_masks: Sequence[tuple[str, Tensor]]
     ) -> None:
         self._graph = graph
+        self._row_counts = graph.count_rows()
         self._tensors = tensors
         self._dropout_masks = dropout_masks
 
@@ -116,17 +117,17 @@ class Interpreter:
             )
         if operator == "training_shares":
             return torch.ones(self._graph.node_count, 1)
-        rows = self._graph.tensors[INPUT_NAMES[operator]]
+        rows = self._graph.get_tensor(INPUT_NAMES[operator], domain)
         rows = rows[None] if domain == "global" else rows
         rows = rows.reshape(len(rows), rows.shape[1:].numel()).to(torch.get_default_dtype())
-        return rows if domain in ("node", "global") else rows[self._graph.select_edges(domain)]
+        return rows if get_kind(domain) in ("node", "global") else rows[self._graph.select_edges(domain)]
 
     def _transform_rows(
         self, operator: str, domain: str, rows: Tensor, input_domain: str, attributes: Sequence[Any]
     ) -> Tensor:
         graph = self._graph
         if operator == "broadcast":
-            return rows.expand(graph.count_rows()[domain], -1)
+            return rows.expand(self._row_counts[domain], -1)
         if operator == "view":
             return rows[:, list_columns(attributes)]
         if operator in ("sum_columns", "max_columns"):
@@ -139,7 +140,8 @@ class Interpreter:
                 * (mask if mask_domain == domain else mask[graph.select_edges(domain)])
                 / (1 - float(attributes[0]))
             )
-        endpoints = graph.tensors["edge_index"][attributes[0]]
+        edges = domain if operator == "gather" else input_domain
+        endpoints = graph.get_tensor("edge_index", edges)[attributes[0]][graph.select_edges(edges)]
         if operator == "gather":
-            return rows[endpoints[graph.select_edges(domain)]]
-        return reduce_by_index(operator, rows, endpoints[graph.select_edges(input_domain)], graph.node_count)
+            return rows[endpoints]
+        return reduce_by_index(operator, rows, endpoints, self._row_counts[domain])

@@ -9,7 +9,6 @@ from torch import Tensor
 from ..errors import UnsupportedModelError
 from .interpreter import Interpreter
 from .recording import Recording
-from .sample_graph import SampleGraph
 from .verification import TOLERANCE
 
 # Of the random parameters with which the range of the scores is sampled. Each draw is also negated.
@@ -59,7 +58,7 @@ def verify_missing_labels(recording: Recording) -> None:
     def compute_losses(marker: float) -> tuple[Tensor, bool]:
         """Also returns whether the scores of the missing labels have no gradient."""
         targets = torch.where(is_binary, labels, 0).masked_fill(is_missing, marker)
-        sample = SampleGraph(graph.node_count, graph.tensors | {"y": targets})
+        sample = graph.replace_tensors({"y": targets})
         interpreter = Interpreter(sample, tensors, recording.dropout_masks)
         losses = interpreter.evaluate_values(entries, {program["evaluation"]["scores"]: scores})[-1]
         if not losses.requires_grad or scores.shape != labels.shape:

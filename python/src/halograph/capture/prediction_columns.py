@@ -9,7 +9,6 @@ import torch
 from ..errors import UnsupportedModelError
 from .interpreter import Interpreter
 from .recording import Recording
-from .sample_graph import SampleGraph
 from .verification import TOLERANCE
 
 # The loss is examined at these scores and targets. Both offsets give a class index the same integer part.
@@ -28,7 +27,7 @@ def find_central_columns(recording: Recording, score_count: int, target_count: i
     def compute_gradients(first_target: int, offset: float) -> torch.Tensor:
         """Row i has that offset in the target first_target + i."""
         has_offset = torch.arange(graph.node_count)[:, None] + first_target == torch.arange(target_count)
-        sample = SampleGraph(graph.node_count, graph.tensors | {"y": CENTER + offset * has_offset})
+        sample = graph.replace_tensors({"y": CENTER + offset * has_offset})
         scores = torch.full((graph.node_count, score_count), CENTER, requires_grad=True)
         interpreter = Interpreter(sample, tensors, recording.dropout_masks)
         losses = interpreter.evaluate_values(entries, {program["evaluation"]["scores"]: scores})[-1]

@@ -1,17 +1,39 @@
 """Builds the values of a program. docs/reference/program-format.md defines them."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from operator import add, eq, gt, mul
 from typing import Any, NamedTuple
 
 SOURCE, DESTINATION = 0, 1
 # Values that only the capture has. They may select rows, but no operator of a program may read them.
 GRAPH_STRUCTURE = {"endpoint", "node_index", "is_loop", "is_non_loop"}
+# The last attribute of an endpoint or node_index that counts the nodes of all types, as to_homogeneous does.
+JOINED_INDEX = -1
 # JSON has no infinity. This number rounds to it in fp32.
 INFINITY = 1e39
 # Above this, fp32 does not hold every integer.
 MAX_EXACT_INTEGER = 1 << 24
 MAX_ROW_WIDTH = 1 << 16
+
+
+# The operators whose result a typed program needs as a constant, as in `edge_type == 3`.
+FOLDED_FUNCTIONS: dict[str, Callable[..., float]] = {
+    "add": add,
+    "multiply": mul,
+    "equal": eq,
+    "greater": gt,
+    "divide": lambda left, right: left / right if right else math.nan,
+}
+
+
+def get_kind(domain: str) -> str:
+    """In a typed program, a domain such as "edge:2" has the index of its node type or relation."""
+    return domain.partition(":")[0]
+
+
+def replace_kind(domain: str, kind: str) -> str:
+    return kind + domain.removeprefix(get_kind(domain))
 
 
 class UnsupportedOperationError(Exception):
@@ -29,7 +51,8 @@ class Value(NamedTuple):
 class ProgramBuilder:
     """Values are identified by their index, and equal values have one index."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_typed: bool = False) -> None:
+        self.is_typed = is_typed
         self.values: list[Value] = []
         self._indices: dict[Value, int] = {}
         # Set while a loss is traced, whose sums would include the labels of other splits.
@@ -73,9 +96,28 @@ class ProgramBuilder:
             return inputs[0]
         if neutral is not None and operator in ("add", "multiply") and self.is_constant(inputs[0], neutral):
             return inputs[1]
+        if self.is_typed and (result := self._fold_constants(operator, inputs)) is not None:
+            return result
         domains = [self.values[index].domain for index in inputs]
         domain = next((domain for domain in domains if domain != "global"), "global")
         return self.add_value(Value(operator, domain, self.values[inputs[0]].width, inputs, attributes))
+
+    def _fold_constants(self, name: str, inputs: Sequence[int]) -> int | None:
+        """Each node type and relation then keeps only its own branch of a computation on all of them."""
+        values = [self.values[index] for index in inputs]
+        numbers = [
+            value.attributes[0]
+            for value in values
+            if value.operator == "constant"
+            and len(value.attributes) == 1
+            and abs(value.attributes[0]) < INFINITY
+        ]
+        if name == "select" and values[0].operator == "constant" and len(values[0].attributes) == 1:
+            return inputs[1] if values[0].attributes[0] else inputs[2]
+        if name in FOLDED_FUNCTIONS and len(numbers) == len(inputs):
+            number = FOLDED_FUNCTIONS[name](*numbers)
+            return None if math.isnan(number) else self.add_constant([number], values[0].width)
+        return None
 
     def change_domain(
         self, operator: str, index: int, domain: str, attributes: tuple[float, ...] = ()
@@ -90,7 +132,7 @@ class ProgramBuilder:
     def restrict_edges(self, index: int, domain: str) -> int:
         """Returns the same function of the edges as value `index`, on their subset `domain`."""
         restricted: dict[int, int] = {}
-        for dependency in self.list_dependencies([index], within_domain="edge"):
+        for dependency in self.list_dependencies([index], within_domain=replace_kind(domain, "edge")):
             value = self.values[dependency]
             inputs = tuple(restricted.get(input_index, input_index) for input_index in value.inputs)
             restricted[dependency] = self.add_value(value._replace(domain=domain, inputs=inputs))

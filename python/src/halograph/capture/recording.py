@@ -1,25 +1,24 @@
 """Traces a module and its loss on one graph, in evaluation mode and in training mode."""
 
 import dataclasses
-import inspect
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from typing import Any, TypeAlias
 
 import sympy
 import torch
 from torch import Tensor
-from torch_geometric.data import Data
 
 from ..errors import UnsupportedModelError
 from ..input_hooks import format_class_name
 from .interpreter import INPUT_NAMES
 from .program import DESTINATION, SOURCE, Value
 from .python_state import PythonState
-from .sample_graph import INPUT_DOMAINS, SampleGraph
+from .sample_graph import SampleGraph
 from .symbolic_sizes import SizeObserver
 from .symbols import Symbol, SymbolicContext, make_references
 from .tracer import FunctionMode, Tracer
+from .typed_graph import replace_segment_products
 
 FORMAT_VERSION = 2
 
@@ -61,39 +60,12 @@ class Recording:
     has_float64_values: bool
 
 
-class UnsupportedDataAttribute:
-    """Any use of it as a tensor fails with this name."""
-
-
-def select_arguments(
-    module: torch.nn.Module, inputs: dict[str, Tensor], other_names: Collection[str] = ()
-) -> dict[str, Any]:
-    """`other_names` are attributes of the example that no dataset has. They must not appear as None."""
-    arguments: dict[str, Any] = {}
-    for name, parameter in inspect.signature(module.forward).parameters.items():
-        is_variadic = parameter.kind in (parameter.VAR_POSITIONAL, parameter.VAR_KEYWORD)
-        if name in inputs:
-            arguments[name] = inputs[name]
-        elif name == "data":
-            arguments[name] = Data(**inputs, **dict.fromkeys(other_names, UnsupportedDataAttribute()))
-        elif name in other_names:
-            raise UnsupportedModelError(
-                f"forward has the parameter {name!r}, which example_data has but a dataset does not; make it "
-                "columns of x or edge_attr, or remove it from example_data"
-            )
-        elif parameter.default is parameter.empty and not is_variadic:
-            raise UnsupportedModelError(
-                f"forward has the parameter {name!r}, expected 'data' or one of the attributes "
-                f"{', '.join(sorted(inputs))} of example_data"
-            )
-    return arguments
-
-
 class Recorder:
     def __init__(self, subject: Subject, graph: SampleGraph, size_observer: SizeObserver | None) -> None:
         self._subject, self._module, self._loss, self._graph = subject, subject.module, subject.loss, graph
-        self._context = SymbolicContext(graph.count_rows(), subject.size_expressions)
+        self._context = SymbolicContext(graph, subject.size_expressions)
         self._builder = self._context.builder
+        self._target_domain = graph.list_score_domains()["scores"]
         self._tracer = Tracer(self._context, subject.earlier_tensors)
         self._function_mode = FunctionMode(self._tracer, size_observer)
         self._outputs: dict[tuple[str, str], Tensor] = {}
@@ -120,7 +92,7 @@ class Recorder:
         program: dict[str, Any] = {"version": FORMAT_VERSION, "class": format_class_name(self._module)}
         for (mode, name), index in self._roots.items():
             program.setdefault(mode, {})[name] = positions[index]
-        program |= {"tensors": entries, "values": values}
+        program |= self._graph.describe_types() | {"tensors": entries, "values": values}
         final_tensors = list(self._get_tensors().values())
         return Recording(
             program,
@@ -154,21 +126,20 @@ class Recorder:
     def _bind_inputs(self) -> dict[str, Tensor]:
         """Returns copies, because the module may change them in place."""
         inputs = {name: tensor.clone() for name, tensor in self._graph.tensors.items()}
-        for operator, name in INPUT_NAMES.items():
-            if name in inputs:
-                domain = INPUT_DOMAINS.get(name, "node")
-                row_axis, shape = (
-                    (None, inputs[name].shape) if domain == "global" else (0, inputs[name][:1].shape)
+        operators = {name: operator for operator, name in INPUT_NAMES.items()}
+        locations = {key: self._graph.locate_tensor(key) for key in inputs}
+        for key in sorted(inputs, key=lambda key: [*operators, "edge_index"].index(locations[key][0])):
+            name, domain = locations[key]
+            if name == "edge_index":
+                values = [Value("endpoint", domain, 1, (), (endpoint,)) for endpoint in (SOURCE, DESTINATION)]
+                references = torch.stack(
+                    [make_references(self._builder.add_value(value), [1]) for value in values]
                 )
-                value = self._builder.add_value(Value(operator, domain, shape.numel()))
-                self._tracer.bind_symbol(
-                    inputs[name], Symbol(make_references(value, shape), row_axis, (domain,))
-                )
-        endpoints = [
-            make_references(self._builder.add_value(Value("endpoint", "edge", 1, (), (endpoint,))), [1])
-            for endpoint in (SOURCE, DESTINATION)
-        ]
-        self._tracer.bind_symbol(inputs["edge_index"], Symbol(torch.stack(endpoints), 1, ("edge",)))
+                self._tracer.bind_symbol(inputs[key], Symbol(references, 1, (domain,)))
+                continue
+            row_axis, shape = (None, inputs[key].shape) if domain == "global" else (0, inputs[key][:1].shape)
+            value = self._builder.add_value(Value(operators[name], domain, shape.numel()))
+            self._tracer.bind_symbol(inputs[key], Symbol(make_references(value, shape), row_axis, (domain,)))
         return inputs
 
     def _trace_module(self, mode: str) -> None:
@@ -176,10 +147,12 @@ class Recorder:
         inputs = self._bind_inputs()
         self._context.is_window_of_batch = mode == "training" and "series" in inputs
         targets = [inputs.pop(name) for name in ("y", "sample_weight") if name in inputs]
-        arguments = select_arguments(self._module, inputs, self._graph.other_names)
-        with self._function_mode, self._tracer:
-            scores = self._module(**arguments)
-        self._add_output(mode, "scores", scores)
+        arguments = self._graph.select_arguments(self._module, inputs, self._tracer)
+        with replace_segment_products(), self._function_mode, self._tracer:
+            output = self._module(**arguments)
+        for name, domain in self._graph.list_score_domains().items():
+            scores = self._graph.select_scores(output, domain, self._tracer)
+            self._add_output(mode, name, scores, domain)
         if self._loss is not None:
             self._trace_loss(mode, self._loss, scores, targets)
         self._has_float64_values |= self._tracer.has_float64_values()
@@ -190,8 +163,8 @@ class Recorder:
         symbol, scores = self._tracer.get_symbol(scores), scores.clone()
         if mode == "training":
             # This discards the gradient of other nodes, which is NaN where they have no label.
-            mask = self._builder.add_value(Value("training_shares", "node", 1))
-            mask_symbol = Symbol(make_references(mask, [1] * symbol.rank), 0, ("node",))
+            mask = self._builder.add_value(Value("training_shares", self._target_domain, 1))
+            mask_symbol = Symbol(make_references(mask, [1] * symbol.rank), 0, (self._target_domain,))
             symbol = self._context.apply_operator("select", mask_symbol, symbol, 0)
         self._tracer.bind_symbol(scores, symbol)
         self._builder.forbids_row_sums = True
@@ -200,7 +173,7 @@ class Recorder:
             losses = loss(scores, *targets)
         self._builder.forbids_row_sums = False
         self._context.checked_nodes = None
-        self._add_output(mode, "losses", losses)
+        self._add_output(mode, "losses", losses, self._target_domain)
 
     def _find_labeled_nodes(self, labels: Tensor) -> int:
         """A job has NaN for a missing value, and -1 for a missing class."""
@@ -209,10 +182,10 @@ class Recorder:
         width = builder.values[value].width
         lower_bound = -math.inf if labels.is_floating_point() or width > 1 else -1
         is_labeled = builder.apply_operator("greater", value, builder.add_constant([lower_bound], width))
-        return builder.add_value(Value("sum_columns", "node", 1, (is_labeled,), (0, width, 0)))
+        return builder.add_value(Value("sum_columns", self._target_domain, 1, (is_labeled,), (0, width, 0)))
 
-    def _add_output(self, mode: str, name: str, output: object) -> None:
-        node_count = self._graph.node_count
+    def _add_output(self, mode: str, name: str, output: object, domain: str) -> None:
+        node_count = self._context.row_counts[domain]
         if (
             not isinstance(output, Tensor)
             or output.dim() == 0
@@ -251,7 +224,9 @@ class Recorder:
 
         used_indices = builder.list_dependencies([self._roots["evaluation", "scores"]])
         inputs = [
-            builder.values[index].inputs[0] for index in used_indices if index in self._context.node_maps
+            builder.values[index].inputs[0]
+            for index in used_indices
+            if index in self._context.node_maps and builder.values[index].domain == self._target_domain
         ]
         if inputs:
             self._roots["evaluation", "embeddings"] = max(reversed(inputs), key=rank_input)

@@ -1,5 +1,6 @@
 """Rules for reductions along axes, normalizations and matrix products."""
 
+import functools
 import math
 from collections.abc import Sequence
 from typing import Any, TypeAlias
@@ -8,7 +9,7 @@ import torch
 
 from .element_rules import FORMULAS, convert_sum, stop_gradient
 from .integers import convert_type
-from .program import UnsupportedOperationError, Value
+from .program import UnsupportedOperationError, Value, get_kind
 from .rules import Call, register_rule
 from .shape_rules import select_index, stack_symbols, transpose_axes, unbind_axis
 from .symbols import MAX_VIEW_RANK, Operand, Symbol, find_layout, join_domains, make_references
@@ -38,6 +39,16 @@ def sum_rows(call: Call, symbol: Symbol) -> Symbol:
     return Symbol(make_references(total, part.references.shape))
 
 
+def is_stack_of_relations(call: Call, symbol: Symbol, axes: Sequence[int]) -> bool:
+    """Whether `axes` is one axis of separate node values, which HeteroConv stacks only to sum them."""
+    return (
+        call.context.builder.is_typed
+        and len(axes) == 1
+        and symbol.row_axis is not None
+        and 1 < symbol.references.shape[axes[0]] == len(call.context.list_values(symbol))
+    )
+
+
 def reduce_axes(call: Call, operator: str, symbol: Symbol, axes: Axes, keeps_axes: bool) -> Symbol:
     """`operator` is sum_columns or max_columns."""
     context, axes = call.context, list_axes(symbol, axes)
@@ -49,6 +60,11 @@ def reduce_axes(call: Call, operator: str, symbol: Symbol, axes: Axes, keeps_axe
         if operator != "sum_columns":
             raise UnsupportedOperationError("it takes an extremum over all nodes or edges")
         symbol = sum_rows(call, symbol)
+    if operator == "sum_columns" and is_stack_of_relations(call, symbol, axes):
+        total = functools.reduce(
+            functools.partial(context.apply_operator, "add"), unbind_axis(call, symbol, axes[0])
+        )
+        return total.insert_axis(axes[0]) if keeps_axes else total
     parts = []
     for part in symbol.split_domains():
         input_shape = part.references.shape
@@ -213,7 +229,7 @@ def apply_batch_norm(call: Call, symbol: Symbol, *arguments: Any) -> tuple[Symbo
                 average = apply(
                     "add", apply("multiply", running, 1 - momentum), apply("multiply", current, momentum)
                 )
-                if symbol.row_axis is not None and "node" not in symbol.domains:
+                if symbol.row_axis is not None and "node" not in map(get_kind, symbol.domains):
                     # PyTorch keeps the statistics if there are no such edges.
                     average = apply("select", count, average, running)
                 running.references.copy_(average.references)
@@ -283,8 +299,13 @@ def multiply_matrices(call: Call, left: Symbol, right: Symbol) -> Symbol:
     gathered_inputs = [value.inputs[0] for value in values if value.operator == "gather"]
     products = []
     for rows, value in zip(inputs, values, strict=True):
-        index = context.builder.add_value(Value("linear", value.domain, width, (rows, weight)))
-        if value.domain == "node" and (set(left.domains) == {"node"} or rows in gathered_inputs):
+        if context.builder.is_typed and context.builder.is_constant(rows, 0):
+            index = context.builder.add_constant([0], width)  # No edge of the relation leads to this type.
+        else:
+            index = context.builder.add_value(Value("linear", value.domain, width, (rows, weight)))
+        if get_kind(value.domain) == "node" and (
+            set(map(get_kind, left.domains)) == {"node"} or rows in gathered_inputs
+        ):
             context.node_maps.add(index)
         products.append(make_references(index, [width]))
     return left.replace_references(torch.stack(products))

@@ -6,7 +6,7 @@ from typing import Any
 import torch
 
 from .integers import convert_type
-from .program import UnsupportedOperationError, Value
+from .program import JOINED_INDEX, UnsupportedOperationError, Value
 from .rules import Call, register_rule
 from .symbols import Operand, Symbol, join_domains, make_references
 
@@ -57,10 +57,16 @@ def make_full(call: Call, *arguments: Any, **_: Any) -> Symbol:
 
 @register_rule("arange")
 def make_range(call: Call, *_: Any, **__: Any) -> Symbol:
-    if call.result.tolist() != list(range(call.context.row_counts["node"])):
-        return call.context.make_constant(call.result)
-    index = call.context.builder.add_value(Value("node_index", "node", 1))
-    return Symbol(make_references(index, [1]), 0, ("node",))
+    context, all_domains = call.context, call.context.graph.list_node_domains()
+    for domains in [*((domain,) for domain in all_domains), all_domains]:
+        if call.result.tolist() == list(range(context.count_rows(domains))):
+            attributes = (JOINED_INDEX,) if len(domains) > 1 else ()
+            indices = [
+                context.builder.add_value(Value("node_index", domain, 1, (), attributes))
+                for domain in domains
+            ]
+            return Symbol(torch.cat([make_references(index, [1]) for index in indices]), 0, domains)
+    return context.make_constant(call.result)
 
 
 def find_period(domains: tuple[str, ...]) -> tuple[str, ...]:

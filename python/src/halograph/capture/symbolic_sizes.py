@@ -19,6 +19,7 @@ import numpy as np
 import sympy
 import torch
 
+from .program import get_kind
 from .source_location import describe_location
 
 NODE_COUNT, LOOP_COUNT, NON_LOOP_COUNT = sympy.symbols(
@@ -31,6 +32,13 @@ ROW_COUNTS = {
     "non_loop": NON_LOOP_COUNT + 2,
     "edge": LOOP_COUNT + NON_LOOP_COUNT + 2,
 }
+
+
+def express_row_count(domain: str) -> sympy.Expr:
+    """The counts of a typed graph's domains are independent of each other."""
+    if domain in ROW_COUNTS:
+        return ROW_COUNTS[domain]
+    return sympy.Symbol(domain, integer=True, nonnegative=True) + (0 if get_kind(domain) == "loop" else 2)
 
 
 def is_algebraic(expression: sympy.Expr) -> bool:
@@ -104,12 +112,14 @@ class SizeObserver:
         self.arguments: set[sympy.Expr] = set()
 
     def make_size(self, size: int, domains: Sequence[str]) -> "SymbolicSize":
-        return SymbolicSize(self, size, sum(ROW_COUNTS[domain] for domain in domains))
+        return SymbolicSize(self, size, sum(map(express_row_count, domains)))
 
     def list_arguments(self) -> list[sympy.Expr]:
         """Returns the algebraic `arguments`, in symbols that name the domains whose rows they count."""
         node, loop, non_loop = sympy.symbols("node loop non_loop")
         counts = {NODE_COUNT: node - 2, LOOP_COUNT: loop, NON_LOOP_COUNT: non_loop - 2}
+        for count in set().union(*(argument.free_symbols for argument in self.arguments)) - counts.keys():
+            counts[count] = sympy.Symbol(count.name) + count - express_row_count(count.name)
         return sorted(
             (argument.subs(counts) for argument in self.arguments if is_algebraic(argument)), key=str
         )

@@ -15,7 +15,8 @@ import sympy
 import torch
 from torch import Tensor
 
-from .program import GRAPH_STRUCTURE, ProgramBuilder, UnsupportedOperationError, Value
+from .program import GRAPH_STRUCTURE, ProgramBuilder, UnsupportedOperationError, Value, get_kind
+from .sample_graph import SampleGraph
 
 # A reference is the value's index times this, plus the column.
 COLUMN_LIMIT = 1 << 32
@@ -112,16 +113,19 @@ def group_elements(operands: Sequence[Tensor]) -> list[Tensor]:
 
 
 class SymbolicContext:
-    """Turns symbols into values. `row_counts` has the size of each domain in the graph that is traced.
+    """Turns symbols into values. `graph` is the one that is traced.
 
     A number that equals one of `size_expressions` on that graph stands for it. Their symbols name domains.
     """
 
-    def __init__(self, row_counts: dict[str, int], size_expressions: Sequence[sympy.Expr]) -> None:
+    def __init__(self, graph: SampleGraph, size_expressions: Sequence[sympy.Expr]) -> None:
+        row_counts = graph.count_rows()
+        sizes = {sympy.Symbol(domain): count for domain, count in row_counts.items()}
         self._size_expressions = [
-            (float(expression.subs(row_counts)), expression) for expression in size_expressions
+            (float(expression.subs(sizes)), expression) for expression in size_expressions
         ]
-        self.builder = ProgramBuilder()
+        self.builder = ProgramBuilder(is_typed="node" not in row_counts)
+        self.graph = graph
         self.row_counts = row_counts
         # The mask of each dropout, with its domain and one row per node or edge.
         self.dropout_masks: list[tuple[str, Tensor]] = []
@@ -134,7 +138,7 @@ class SymbolicContext:
         self.is_window_of_batch = False
         self.spans_batch = False
         self._domains_by_size: dict[float, tuple[str, ...]] = {}
-        for domains in [*((domain,) for domain in row_counts), ("edge", "node"), ("non_loop", "node")]:
+        for domains in graph.list_row_axes():
             self.register_domains(domains)
 
     def count_rows(self, domains: Sequence[str]) -> int:
@@ -269,7 +273,7 @@ class SymbolicContext:
     def apply_check(self, operator: str, operand: Operand, attributes: tuple[float, ...]) -> Symbol:
         """`operator` is check_index or check_integer."""
         symbol = self.convert_operand(operand)
-        if self.checked_nodes is not None and symbol.domains == ("node",):
+        if self.checked_nodes is not None and list(map(get_kind, symbol.domains)) == ["node"]:
             mask = symbol.replace_references(make_references(self.checked_nodes, [1] * symbol.rank))
             symbol = self.apply_operator("select", mask, symbol, 0)
         return self.apply_operator(operator, symbol, attributes=attributes)

@@ -8,7 +8,8 @@ from torch import Tensor
 
 from ..errors import UnsupportedModelError
 from .interpreter import Interpreter
-from .recording import Recording, select_arguments
+from .program import get_kind
+from .recording import Recording
 from .sample_graph import SampleGraph
 
 TOLERANCE = 1e-3
@@ -52,23 +53,23 @@ def verify_recording(recording: Recording) -> None:
             actual = values[entry["update"]] if "update" in entry else initial
             require_close(f"{entry['key']} after a step", actual, final)
 
-    name = "losses" if "losses" in program["training"] else "scores"
-    output = recording.outputs["training", name]
+    names = ["losses"] if "losses" in program["training"] else list(recording.graph.list_score_domains())
+    output = torch.cat([recording.outputs["training", name].flatten() for name in names])
+    program_output = torch.cat([values[program["training"][name]].flatten() for name in names])
     if not output.requires_grad:
-        raise UnsupportedModelError(f"the {name} depend on no trainable parameter")
+        raise UnsupportedModelError(f"the {names[-1]} depend on no trainable parameter")
     # By name, each trained tensor of the module and that of the program.
     trained = {
         entry["key"]: (final, initial)
         for entry, initial, final in zip(program["tensors"], tensors, recording.final_tensors, strict=True)
         if "trainable" in entry
     }
-    if (embeddings := recording.graph.tensors.get("node_embeddings")) is not None:
-        trained["data.node_embeddings"] = (embeddings, embeddings)
+    for key, tensor in recording.graph.tensors.items():
+        if get_kind(key) == "node_embeddings":
+            trained[f"data.{key}"] = (tensor, tensor)
     direction = torch.randn(output.numel(), generator=torch.Generator().manual_seed(0))
     expected_gradients = compute_gradients(output, direction, [pair[0] for pair in trained.values()])
-    gradients = compute_gradients(
-        values[program["training"][name]], direction, [pair[1] for pair in trained.values()]
-    )
+    gradients = compute_gradients(program_output, direction, [pair[1] for pair in trained.values()])
     # The gradient of a bias before a batch normalization consists of rounding errors.
     min_norm = 1e-3 * max(
         1e-6, *(float(torch.linalg.vector_norm(gradient.to_dense())) for gradient in expected_gradients)
@@ -92,14 +93,18 @@ def require_standard_gradients(recording: Recording) -> None:
 
 def verify_evaluation(module: torch.nn.Module, program: dict[str, Any], graph: SampleGraph) -> None:
     """Compares the scores on a graph that was not traced, unless they are random or not finite."""
-    entries = program["values"][: program["evaluation"]["scores"] + 1]
+    domains = graph.list_score_domains()
+    entries = program["values"][: max(program["evaluation"][name] for name in domains) + 1]
     tensors = [tensor.to(torch.get_default_dtype()) for _, tensor in sorted(module.state_dict().items())]
     with torch.no_grad():
-        expected = module.eval()(**select_arguments(module, copy.deepcopy(graph.tensors)))
-        if expected.isfinite().all() and all(entry[0] != "dropout" for entry in entries):
-            labeled_graph = SampleGraph(
-                graph.node_count,
-                graph.tensors | dict.fromkeys(["y", "sample_weight"], torch.zeros(graph.node_count)),
-            )
-            actual = Interpreter(labeled_graph, tensors, []).evaluate_values(entries)[-1]
-            require_close("the tensor of scores on example_data", actual, expected)
+        output = module.eval()(**graph.select_arguments(module, copy.deepcopy(graph.tensors)))
+        for name, domain in domains.items():
+            expected = graph.select_scores(output, domain)
+            if expected.isfinite().all() and all(entry[0] != "dropout" for entry in entries):
+                labeled_graph = graph.replace_tensors(
+                    dict.fromkeys(["y", "sample_weight"], torch.zeros(graph.node_count))
+                )
+                actual = Interpreter(labeled_graph, tensors, []).evaluate_values(entries)[
+                    program["evaluation"][name]
+                ]
+                require_close(f"the tensor of {name} on example_data", actual, expected)

@@ -1,0 +1,21 @@
+# Typed nodes and edges
+
+Road graphs have several kinds of nodes and edges. Masks over one untyped graph stored 21.4 million feature values for ACM's 7.7 million, and ran every relation over all edges.
+
+## Options
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where types run | Programs only. The built-in layers build one. | Types in the layers' own kernels, which have no loop to restrict |
+| Row order | A partition keeps its order, with the boundary first. The executor numbers the rows of each type on their own. | Sorting shards by type, which would change the partitioner, the halo and the pairs |
+| Features | One file per type, without padding | One table as wide as the widest type |
+| Exchange points | Independent fetches of equal width share a point, and one message. | A point per type, which multiplies the rounds and the caches |
+| A node's sum over relations | The linear maps of one input are merged, so that its own row is multiplied once. | Merging in untyped programs too, which changes their bits |
+| Negative links | The dataset stores samples of the relation's two types. | Drawing until a node has the type, which is slow for rare types |
+| Node embeddings | One table for all types | A table per type, which needs new checkpoint pieces |
+
+A first GraphSAGE layer depends only on static aggregates, so a captured model computes its halo rows without an exchange. A built-in model fetches them anyway, because its staleness control expects a point between each two layers.
+
+## Checks
+
+`tests/e2e/typed_graphs` compares seeded graphs with PyTorch Geometric. They have a type without features, one with fewer nodes than workers, duplicate edges, loops and a hub. The first 8 losses agree within 1e-5 on 3 workers. For GATv2 only the first 3 do: PyTorch's own losses in fp32 and fp64 differ by 1e-4 later.
