@@ -110,10 +110,10 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [collectives](collectives.md) | The all-reduce sums in nested groups, and small all-to-all payloads are relayed. | Current |
 | [blocks](blocks.md) | A worker runs its blocks as fibers in lockstep, and sums over blocks are binned integers. | Current |
 | [batches](batches.md) | Each step of a job with batches runs the ordinary pass on its receptive field, and a batch has short runs from many strata. | Current |
-| [block-moves](block-moves.md) | A worker builds a block from the other blocks' set-up logs, and blocks move while the job trains. Stealing was not built. | Current |
+| [block-moves](block-moves.md) | A worker builds a block from the other blocks' set-up logs, and blocks move at keyframes. Stealing was not built. | Current |
 | [output-rounds](output-rounds.md) | The participants of a training node each compute its loss's gradient, which saves a round. | Current |
 | [move-policy](move-policy.md) | Workers estimate each other's slowdown since its last change, and move blocks only where the gain exceeds the noise. | Current |
-| [slowest-machine](slowest-machine.md) | Hubs are summed in the relays, slow workers relay nothing, and blocks move before any step. The round is not hidden. | Current |
+| [slowest-machine](slowest-machine.md) | Hubs are summed in the relays, and slow workers relay nothing. Hiding the round and moves before any step gain too little. | Current |
 | [relays](relays.md) | The network thread relays small payloads on a route chosen by measured costs, and a window limits large ones. | Current |
 | [billion-nodes](billion-nodes.md) | Reservations follow from a sample of the graph. Rehearsals of 15.6 million nodes per worker. | Current |
 | [cold-start](cold-start.md) | Downloads and failure detection tolerate a full link at the coordinator. | Current |

@@ -1,6 +1,6 @@
 # What shortens the slowest machine's step
 
-**Decision:** hubs' parts are summed in the relays, slow workers relay nothing and need no gateway, a block runs its first pass before it moves, and blocks follow a forecast of the workers' speeds before every step. The round is not hidden behind arithmetic, and no block is stolen within a step.
+**Decision:** hubs' parts are summed in the relays, slow workers relay nothing and need no gateway, and a block runs its first pass before it moves. The round is not hidden behind arithmetic. Moves before any step were built, gained nothing on separate machines, and were removed; no block is stolen within a step.
 
 ## Problem
 
@@ -88,13 +88,39 @@ The ranking's largest gain needs a block to move within a slow period of a few s
 | **And two standbys per worker in advance** | **132, 136** | 153, 156 | 2.0 |
 | The same, only at keyframes | Not run, 144 | 172 | 0.9 |
 
-In an earlier version of that replay, one standby per worker gave 135 and three 133, against 132. Loading whatever a forecast asks for gave 137. **Times that were one step older cost 4%,** so a worker's time now rides the all-reduce of its own step.
+In an earlier version of that replay, one standby per worker gave 135 and three 133, against 132. Loading whatever a forecast asks for gave 137. **Times that were one step older cost 4%,** so a worker's time rode the all-reduce of its own step.
 
-Other recordings have shown [little persistence](main-job-tables.md#one-step-on-64-machines) from step to step, and following noise would only lengthen the targets' steps. So a regression measures the persistence in each job. Its first version compared each step with the estimate that includes a deviation, and found a persistence of that constant bias in workers without any noise.
+Other recordings have shown [little persistence](main-job-tables.md#one-step-on-64-machines) from step to step, and following noise would only lengthen the targets' steps. So a regression measured the persistence in each job. Its first version compared each step with the estimate that includes a deviation, and found a persistence of that constant bias in workers without any noise.
+
+**On 64 machines it gained nothing, and was removed.** Commit 2342bf9d has it. One job of 1,200 steps switched the forecasts on and off every 40 steps. Its steps took 196 ms with them and 183 without, each with a standard error of 4, and 155 ms both ways without the [stalled steps](#stalls). The slowest worker was busy for 115 against 117 ms. These machines' slowdowns last longer than the recording's: their correlation is 0.6 after one step and still 0.43 after eight, so moves at keyframes follow most of them. The standbys and caches added 1.5 GB to a job.
 
 ### Stealing
 
 It was not built. [Its replay](block-moves.md#stealing-within-a-step) had assumed 4 ms for each transfer of a block's rows through their owner. Those are 8,000 rows of 64 bytes each way, which take 10 ms of a link and 3.6 ms of each end's CPU time. The slow owner would thus spend over half of the 13 ms that it saves, and add 20 ms to the round.
+
+## On 64 machines
+
+The main job ran on 64 one-core Zen 5 machines at 400 Mbit/s, with summed hubs and the warm-up, and without the later kernels. Each job ran once, in this order. Their accuracies are their own.
+
+| Job | `job_seconds` | Median step, ms | Bytes: passes, all | Accuracy |
+|---|---|---|---|---|
+| With moves before any step | 92.1 | 153 | 18.6, 28.2 GB | 95.60% |
+| **As adopted** | 84.5 | 147 | 18.6, 26.4 GB | 95.60% |
+| With gateways for slow workers | 95.8 | 187 | 20.2, 28.3 GB | 95.61% |
+
+Release 0.4.1 took 103 s there. The job of 1,200 steps also changed its route every three steps:
+
+| Route, 370 steps each | Mean step, ms | Median | Stalled steps | Mean of the others |
+|---|---|---|---|---|
+| Without slow relays | 197 | 143 | 19% | 151 |
+| Gateways | 181 | 153 | 8% | 164 |
+| Slow workers relay too | 189 | 145 | 17% | 150 |
+
+So the replay predicted the ordinary steps, and **missed the stalls, which reverse the order of the means in that job.**
+
+### Stalls
+
+In 15% of the steps, 200 to 300 ms pass in which no worker is busy. That is 35 ms of the mean step.
 
 ## Outside the steps
 

@@ -21,10 +21,8 @@ class ReproducibleSum {
   // Precedes each sum.
   void reset_sums(size_t element_count) { sums_.assign(element_count, {}); }
 
-  // Adds one term to each element from `first_element` on.
-  void add_terms(std::span<const Value> terms, size_t first_element = 0) {
-    arithmetic_.add_terms(terms, std::span(sums_).subspan(first_element, terms.size()));
-  }
+  // Adds one term to each element.
+  void add_terms(std::span<const Value> terms) { arithmetic_.add_terms(terms, sums_); }
 
   // A collective call, which gives every partition the same `totals`. `slow_partitions` is as in
   // ReductionShape, and changes no bit.

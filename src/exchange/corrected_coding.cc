@@ -417,56 +417,6 @@ void CorrectedCoding::append_caches(size_t neighbor, ByteView state, ChannelCach
   }
 }
 
-size_t CorrectedCoding::count_cache_bytes() const {
-  if (settings_.keyframe_interval == 1) {
-    return 0;
-  }
-  size_t byte_count = 0;
-  for (const ChannelCaches* caches : {&sent_caches_, &received_caches_}) {
-    for (const RowCache& cache : *caches) {
-      byte_count += view_bytes(cache.rows).size() + cache.ages.size() + view_bytes(cache.offsets).size();
-    }
-  }
-  return byte_count;
-}
-
-Bytes CorrectedCoding::serialize_caches() const {
-  constexpr size_t kMaxChannelHeaderBytes = 64;
-  Bytes state;
-  state.reserve(count_cache_bytes() +
-                kMaxChannelHeaderBytes * (sent_caches_.size() + received_caches_.size()));
-  ByteWriter writer(state);
-  for (const ChannelCaches* caches : {&sent_caches_, &received_caches_}) {
-    writer.write_varint(caches->size());
-    for (const RowCache& cache : *caches) {
-      writer.write_value(cache.step);
-      writer.write_value(cache.width);
-      writer.write_sized(cache.offsets);
-      writer.write_bytes(view_bytes(cache.ages));
-      writer.write_bytes(view_bytes(cache.rows));
-    }
-  }
-  return state;
-}
-
-void CorrectedCoding::replace_caches(ByteView state) {
-  ByteReader reader(state, "caches of a moved block");
-  for (ChannelCaches* caches : {&sent_caches_, &received_caches_}) {
-    caches->clear();
-    for (uint64_t remaining_count = reader.read_varint(); remaining_count > 0; --remaining_count) {
-      RowCache cache = {reader.read_value<Step>(), reader.read_value<uint32_t>(),
-                        reader.read_sized_vector<uint32_t>()};
-      const ByteView ages = reader.read_bytes(cache.offsets.empty() ? 0 : cache.offsets.back());
-      const ByteView rows = reader.read_bytes(ages.size() * pad_column_count(cache.width) * sizeof(uint16_t));
-      cache.ages.assign(ages.begin(), ages.end());
-      cache.rows.resize(rows.size() / sizeof(uint16_t));
-      rows.copy(reinterpret_cast<char*>(cache.rows.data()), rows.size());
-      caches->push_back(std::move(cache));
-    }
-  }
-  reader.expect_end();
-}
-
 void CorrectedCoding::restore_received_caches(size_t neighbor, ByteView state) {
   append_caches(neighbor, state, received_caches_);
 }

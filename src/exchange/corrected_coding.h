@@ -69,12 +69,6 @@ class CorrectedCoding {
   void restore_received_caches(size_t neighbor, ByteView state);
   void restore_sent_caches(size_t neighbor, ByteView neighbor_state);
 
-  // The caches of both ends, for a block that moves between keyframes. They count as 0 bytes if no pass reads
-  // them. replace_caches throws kCorruption for a malformed state.
-  size_t count_cache_bytes() const;
-  Bytes serialize_caches() const;
-  void replace_caches(ByteView state);
-
  private:
   // One end of one channel, by slot.
   struct RowCache {

@@ -61,7 +61,7 @@ void FreshExchange::start_round(const FreshRound& round) {
     corrected_rows_ = coding_.start_round(round);
     return;
   }
-  frames_.resize(collective_->get_neighbors().size());
+  frames_.resize(collective_.get_neighbors().size());
   pool_.run_tasks(frames_.size(), [&](size_t neighbor, int /*thread_index*/) {
     frames_[neighbor].clear();
     if (const size_t byte_count = get_frame_size(round.sent_offsets, neighbor); byte_count > 0) {
@@ -86,7 +86,7 @@ void FreshExchange::read_rows(std::span<const uint32_t> slots, const MatrixView&
 void FreshExchange::finish_round() { std::ranges::for_each(frames_, recycle_payload); }
 
 void FreshExchange::sum_over_partitions(std::span<double> values) {
-  collective_->sum_over_blocks(values, traffic_);
+  collective_.sum_over_blocks(values, traffic_);
 }
 
 void FreshExchange::trace_frames(std::string_view event) const {
@@ -103,15 +103,15 @@ void FreshExchange::send_rows() {
     trace_frames("send");
   }
   if (round_.summed_values.empty()) {
-    collective_->start_sparse_round(kFreshRowsTag, std::exchange(frames_, {}), traffic_);
+    collective_.start_sparse_round(kFreshRowsTag, std::exchange(frames_, {}), traffic_);
   } else {
-    collective_->start_summing_round(kFreshRowsTag, std::exchange(frames_, {}), round_.summed_values,
-                                     traffic_);
+    collective_.start_summing_round(kFreshRowsTag, std::exchange(frames_, {}), round_.summed_values,
+                                    traffic_);
   }
 }
 
 void FreshExchange::wait_for_rows() {
-  frames_ = collective_->finish_sparse_round(
+  frames_ = collective_.finish_sparse_round(
       kFreshRowsTag, [&](size_t neighbor) { return get_frame_size(round_.received_offsets, neighbor) > 0; });
   if (is_corrected_round()) {
     corrected_rows_ = coding_.decode_frames(std::exchange(frames_, {}));
@@ -137,14 +137,14 @@ void FreshExchange::validate_exact_frames() const {
     if (frame.size() != expected_size || (expected_size > 0 && !frame.starts_with(header_))) {
       throw_error(ErrorCode::kCorruption,
                   "block {} sent a row frame of {} bytes, expected {} bytes with version={}",
-                  collective_->get_neighbors()[neighbor], frame.size(), expected_size, step_);
+                  collective_.get_neighbors()[neighbor], frame.size(), expected_size, step_);
     }
   }
 }
 
 void FreshExchange::save_caches(Bytes& output) const {
   Bytes caches;
-  for (size_t neighbor = 0; neighbor < collective_->get_neighbors().size(); ++neighbor) {
+  for (size_t neighbor = 0; neighbor < collective_.get_neighbors().size(); ++neighbor) {
     caches.clear();
     coding_.save_received_caches(neighbor, caches);
     ByteWriter(output).write_sized(caches);
@@ -152,14 +152,14 @@ void FreshExchange::save_caches(Bytes& output) const {
 }
 
 void FreshExchange::restore_caches(ByteReader& reader) {
-  std::vector<Bytes> payloads(collective_->get_neighbors().size());
+  std::vector<Bytes> payloads(collective_.get_neighbors().size());
   for (size_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
     payloads[neighbor] = reader.read_sized();
     coding_.restore_received_caches(neighbor, payloads[neighbor]);
   }
   reader.expect_end();
-  collective_->start_round(kCacheStateTag, std::move(payloads), TrafficClass::kSetup);
-  payloads = collective_->finish_round(kCacheStateTag);
+  collective_.start_round(kCacheStateTag, std::move(payloads), TrafficClass::kSetup);
+  payloads = collective_.finish_round(kCacheStateTag);
   for (size_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
     coding_.restore_sent_caches(neighbor, std::exchange(payloads[neighbor], {}));
   }

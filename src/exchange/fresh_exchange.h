@@ -17,12 +17,9 @@ class FreshExchange final : public FreshBoundary {
  public:
   // `collective` has its neighbors. It and `pool` must outlive the exchange.
   FreshExchange(BlockCollective& collective, ThreadPool& pool)
-      : collective_(&collective),
+      : collective_(collective),
         pool_(pool),
         coding_(collective.get_block(), collective.get_neighbors(), pool) {}
-
-  // Keeps the caches. `collective` is of the same block and neighbors, and no round is unfinished.
-  void set_collective(BlockCollective& collective) { collective_ = &collective; }
 
   // Precedes each pass of the model. `trace` may be null. Without `correction`, the rows are exact, and the
   // caches stay as they are.
@@ -33,8 +30,6 @@ class FreshExchange final : public FreshBoundary {
 
   // All blocks do this together.
   void release_caches() { coding_.release_caches(); }
-  // As in CorrectedCoding.
-  void replace_caches(ByteView state) { coding_.replace_caches(state); }
   // Appends the caches of the received rows.
   void save_caches(Bytes& output) const;
   // A collective call, which also returns them to their senders. Throws kCorruption for a malformed state.
@@ -61,7 +56,7 @@ class FreshExchange final : public FreshBoundary {
   void visit_slots(std::span<const uint32_t> offsets, std::span<const uint32_t> slots,
                    const Visitor& visit_row);
 
-  BlockCollective* collective_;
+  BlockCollective& collective_;
   ThreadPool& pool_;
   CorrectedCoding coding_;
   bool is_corrected_pass_ = false;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -35,12 +34,9 @@ class BlockGroup {
   void start_generation(Transport& transport, Generation generation, RowTrace::LineWriter write_trace_line);
   void end_generation();
 
-  // Continues the generation on another placement, without waiting. The store has this partition's new
-  // blocks. With `moves_caches`, each block's corrected caches follow it, and the next run_blocks waits for
-  // them. That call precedes the next move.
-  void move_blocks(std::vector<PartitionId> block_partitions, bool moves_caches);
-  // Of the mean block.
-  size_t count_moving_cache_bytes() const;
+  // Continues the generation on another placement, without communication. The store has this partition's new
+  // blocks, and Trainer::can_move_blocks holds.
+  void move_blocks(std::vector<PartitionId> block_partitions);
 
   // As in BlockRouter, until the generation ends.
   void set_slow_partitions(std::span<const PartitionId> partitions) {
@@ -54,6 +50,7 @@ class BlockGroup {
 
  private:
   void select_blocks();
+  void connect_blocks(std::optional<RoutePlan> route_plan);
 
   BlockStore& store_;
   const PartitionId partition_;
@@ -65,7 +62,6 @@ class BlockGroup {
   Generation generation_ = 0;
   RowTrace::LineWriter write_trace_line_;
   std::optional<BlockRouter> router_;
-  std::map<size_t, PartitionId> cache_senders_;  // by index, of the blocks whose caches are under way
 };
 
 }  // namespace halograph

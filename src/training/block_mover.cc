@@ -6,7 +6,6 @@
 
 #include "collective/all_reduce.h"
 #include "common/arithmetic.h"
-#include "common/median.h"
 #include "common/random.h"
 #include "exchange/round_tags.h"
 #include "kernels/instruction_set.h"
@@ -17,7 +16,6 @@ namespace {
 
 // A load that starts later would not repay its cost.
 constexpr Step kMinRemainingStepCount = 24;
-constexpr Step kMinRemainingStepCountForStandbys = 100;
 // A worker that could not load its blocks gets no further ones for so long.
 constexpr Step kRetryStepCount = 256;
 
@@ -31,7 +29,7 @@ enum StartField : size_t { kLogSignature, kInstructionSet, kRandomSeed, kFirstSt
 constexpr size_t kFlagsPerWord = 48;  // A double has 53 bits.
 
 // What it tells them in each step. kBuilderState is present only while some worker loads blocks.
-enum StepField : size_t { kBusySeconds, kCacheBytes, kBuilderState };
+enum StepField : size_t { kBusySeconds, kBuilderState };
 
 bool contains_block(std::span<const BlockId> blocks, BlockId block) {
   return std::ranges::find(blocks, block) != blocks.end();
@@ -111,6 +109,7 @@ BlockMover::BlockMover(BlockMoverContext context, std::vector<double> block_load
       first_placement_(get_placement()),
       policy_(block_loads_, context_.max_block_counts),
       workers_(std::move(workers)),
+      timed_placement_(get_placement()),
       log_exchange_(context_.transport, list_other_partitions(context_.transport),
                     plan_route(workers_.size(), get_setup_round_size(workers_.size()))) {}
 
@@ -135,43 +134,30 @@ double BlockMover::get_work_share() const {
   return load * static_cast<double>(workers_.size()) / std::reduce(block_loads_.begin(), block_loads_.end());
 }
 
-void BlockMover::add_step_values(std::function<double()> get_busy_seconds, StepRequests& requests) const {
-  std::vector<float>& values = requests.partition_values;
-  values.assign(kBuilderState, 0);
+std::vector<float> BlockMover::get_step_values() const {
+  std::vector<float> values = {busy_seconds_};
   if (has_incoming_blocks()) {
     values.push_back(static_cast<float>(builder_ ? builder_->get_state() : BlockBuilder::State::kBuilding));
   }
-  requests.update_partition_values = [this, get_busy_seconds =
-                                                std::move(get_busy_seconds)](std::span<float> fields) {
-    // The sign is as in MovePolicy.
-    fields[kBusySeconds] =
-        is_step_timed_ ? static_cast<float>(get_busy_seconds() * (was_building_ ? -1 : 1)) : 0;
-    fields[kCacheBytes] = static_cast<float>(context_.trainer.get_blocks().count_moving_cache_bytes());
-  };
+  return values;
 }
 
-void BlockMover::end_step(std::vector<float> values) {
+void BlockMover::end_step(std::vector<float> values, double busy_seconds) {
   step_values_ = std::move(values);
+  busy_seconds_ = is_step_timed_ ? static_cast<float>(was_building_ ? -busy_seconds : busy_seconds) : 0;
   is_step_timed_ = true;
 }
 
 void BlockMover::move_blocks() {
   apply_step_values();
   receive_logs();
-  if (context_.trainer.can_move_blocks() || follows_forecasts() || context_.random_seed != 0) {
+  if (context_.trainer.can_move_blocks()) {
     switch_placement(choose_placement(/*allows_loading=*/false));
   }
-  const Step remaining_step_count = context_.config.steps - get_step();
-  std::vector<PartitionId> targets;
-  if (context_.random_seed != 0 || remaining_step_count >= kMinRemainingStepCount) {
-    plan_loads(choose_placement(/*allows_loading=*/true), /*evicts_standbys=*/true, targets);
-  }
-  if (!has_spread_standbys_ && remaining_step_count >= kMinRemainingStepCountForStandbys &&
-      follows_forecasts() && policy_.observe_standby_gain(get_placement())) {
-    plan_standbys(targets);
-  }
-  for (const PartitionId target : targets) {
-    encode_logs(target);
+  if (context_.random_seed != 0 || context_.config.steps - get_step() >= kMinRemainingStepCount) {
+    for (const PartitionId target : plan_loads(choose_placement(/*allows_loading=*/true))) {
+      encode_logs(target);
+    }
   }
   send_logs();
   was_building_ = is_building();
@@ -181,11 +167,9 @@ void BlockMover::apply_step_values() {
   const std::vector<float> values = std::exchange(step_values_, {});
   const size_t field_count = values.size() / workers_.size();
   std::vector<float> busy_seconds(workers_.size());
-  std::vector<double> cache_byte_counts(workers_.size());
   for (PartitionId partition = 0; field_count > 0 && partition < workers_.size(); ++partition) {
     const std::span fields = std::span(values).subspan(partition * field_count, field_count);
     busy_seconds[partition] = fields[kBusySeconds];
-    cache_byte_counts[partition] = fields[kCacheBytes];
     Worker& worker = workers_[partition];
     if (!worker.incoming_blocks.empty()) {
       if (const auto state = static_cast<BlockBuilder::State>(fields[kBuilderState]);
@@ -197,15 +181,9 @@ void BlockMover::apply_step_values() {
       policy_.set_max_block_count(partition, context_.max_block_counts[partition]);
     }
   }
-  policy_.add_step(get_placement(), busy_seconds);
-  // The caches travel during their target's forward passes, which are about half of its time. Node
-  // embeddings follow a move in rounds that all workers wait for.
-  const double pass_seconds =
-      compute_median_of(busy_seconds, [](float seconds) { return std::abs(seconds) / 2; });
-  can_move_in_any_step_ =
-      context_.config.node_embeddings == 0 &&
-      compute_median(std::move(cache_byte_counts)) * NetworkCosts().byte_seconds <= pass_seconds;
+  policy_.add_step(timed_placement_, busy_seconds);
   context_.trainer.get_blocks().set_slow_partitions(policy_.get_slow_partitions());
+  timed_placement_ = get_placement();
 }
 
 void BlockMover::finish_load(PartitionId partition, bool has_succeeded) {
@@ -232,9 +210,7 @@ std::vector<PartitionId> BlockMover::choose_placement(bool allows_loading) const
            (allows_loading && contains_block(workers_[partition].incoming_blocks, block));
   };
   if (context_.random_seed == 0) {
-    return !allows_loading && follows_forecasts()
-               ? policy_.choose_next_placement(get_placement(), is_loaded)
-               : policy_.choose_placement(get_placement(), is_loaded, allows_loading);
+    return policy_.choose_placement(get_placement(), is_loaded, allows_loading);
   }
   // Rare loads leave a standby block the time to be used.
   const uint64_t seed = hash_keys(context_.random_seed, get_step(), allows_loading);
@@ -261,8 +237,7 @@ void BlockMover::switch_placement(std::vector<PartitionId> placement) {
       is_step_timed_ &= std::erase(unused_blocks_, block) == 0;
     }
   }
-  context_.trainer.get_blocks().move_blocks(std::move(placement),
-                                            /*moves_caches=*/!context_.trainer.can_move_blocks());
+  context_.trainer.get_blocks().move_blocks(std::move(placement));
 }
 
 bool BlockMover::free_block_capacity(PartitionId partition, std::span<const PartitionId> placement) {
@@ -285,15 +260,14 @@ bool BlockMover::free_block_capacity(PartitionId partition, std::span<const Part
   return true;
 }
 
-void BlockMover::plan_loads(const std::vector<PartitionId>& placement, bool evicts_standbys,
-                            std::vector<PartitionId>& targets) {
+std::vector<PartitionId> BlockMover::plan_loads(const std::vector<PartitionId>& placement) {
+  std::vector<PartitionId> targets;
   for (BlockId block = 0; block < placement.size(); ++block) {
     const PartitionId target = placement[block];
     Worker& worker = workers_[target];
     const bool is_planned = std::ranges::count(targets, target) > 0;
     if (target == get_placement()[block] || contains_block(worker.standby_blocks, block) ||
         worker.retry_step || (!worker.incoming_blocks.empty() && !is_planned) ||
-        (!evicts_standbys && count_held_blocks(target) >= context_.max_block_counts[target]) ||
         !free_block_capacity(target, placement)) {
       continue;
     }
@@ -302,20 +276,7 @@ void BlockMover::plan_loads(const std::vector<PartitionId>& placement, bool evic
       targets.push_back(target);
     }
   }
-}
-
-void BlockMover::plan_standbys(std::vector<PartitionId>& targets) {
-  has_spread_standbys_ = true;
-  for (uint32_t index = 0; index < kSpreadStandbyCount; ++index) {
-    std::vector<bool> has_standby(block_loads_.size());
-    for (const Worker& worker : workers_) {
-      for (const std::vector<BlockId>* blocks : {&worker.standby_blocks, &worker.incoming_blocks}) {
-        std::ranges::for_each(*blocks, [&](BlockId block) { has_standby[block] = true; });
-      }
-    }
-    plan_loads(choose_standbys(get_placement(), workers_.size(), has_standby, index),
-               /*evicts_standbys=*/false, targets);
-  }
+  return targets;
 }
 
 void BlockMover::encode_logs(PartitionId target) {

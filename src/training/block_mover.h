@@ -35,14 +35,13 @@ class BlockMover {
   // every step, a set-up log is missing, or a move would change a block's instruction set.
   static std::unique_ptr<BlockMover> make_mover(BlockMoverContext context);
 
-  // Sets the partition values of the next step. `get_busy_seconds` returns this worker's time in its passes,
-  // and is called just before its all-reduce.
-  void add_step_values(std::function<double()> get_busy_seconds, StepRequests& requests) const;
+  // The StepRequests::partition_values of the next step.
+  std::vector<float> get_step_values() const;
 
-  // Follows each step. `values` is that step's result.
-  void end_step(std::vector<float> values);
+  // Follows each step. `values` is that step's result, and `busy_seconds` this worker's time in it.
+  void end_step(std::vector<float> values, double busy_seconds);
 
-  // A collective call that precedes each step, and add_step_values.
+  // A collective call that precedes each step, and get_step_values.
   void move_blocks();
 
   // This partition's load over the mean.
@@ -73,7 +72,6 @@ class BlockMover {
   size_t count_held_blocks(PartitionId partition) const;
   bool has_incoming_blocks() const;
   std::vector<PartitionId> choose_placement(bool allows_loading) const;
-  bool follows_forecasts() const { return policy_.has_forecasts() && can_move_in_any_step_; }
 
   void apply_step_values();
   void finish_load(PartitionId partition, bool has_succeeded);
@@ -81,10 +79,8 @@ class BlockMover {
   // Returns whether `partition` may hold a further block, if need be instead of a standby that `placement`
   // does not give it.
   bool free_block_capacity(PartitionId partition, std::span<const PartitionId> placement);
-  // Adds the partitions that start a load in this step to `targets`.
-  void plan_loads(const std::vector<PartitionId>& placement, bool evicts_standbys,
-                  std::vector<PartitionId>& targets);
-  void plan_standbys(std::vector<PartitionId>& targets);
+  // Returns the partitions that start a load.
+  std::vector<PartitionId> plan_loads(const std::vector<PartitionId>& placement);
   void encode_logs(PartitionId target);
   void send_logs();
   void receive_logs();
@@ -97,8 +93,9 @@ class BlockMover {
   std::vector<Worker> workers_;
 
   std::vector<float> step_values_;
-  bool can_move_in_any_step_ = false;  // whether a pass hides the transfer of a block's caches
-  bool has_spread_standbys_ = false;
+  // Of the step whose time the next step carries, and of the one before. The sign is as in MovePolicy.
+  float busy_seconds_ = 0;
+  std::vector<PartitionId> timed_placement_;
   bool is_step_timed_ = false;  // The first pass of a block also maps its buffers.
   bool was_building_ = false;
   std::vector<BlockId> unused_blocks_;  // loaded, but never run on this worker

@@ -56,13 +56,6 @@ void GraphBlock::start_generation(BlockCollective& collective, Generation genera
   fresh_exchange_.emplace(collective, pool_);
 }
 
-void GraphBlock::replace_collective(BlockCollective& collective) {
-  check_invariant(!has_caches(), "the blocks of the background exchange do not move");
-  collective_ = &collective;
-  collective.connect_neighbors(layout_.neighbors, {.byte_count = estimate_round_bytes()});
-  fresh_exchange_->set_collective(collective);
-}
-
 void GraphBlock::end_generation() {
   stale_exchange_.reset();
   fresh_exchange_.reset();

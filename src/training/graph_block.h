@@ -51,9 +51,6 @@ class GraphBlock {
   // use, and `write_trace_line` may be null.
   void start_generation(BlockCollective& collective, Generation generation,
                         const RowTrace::LineWriter& write_trace_line);
-  // Continues the generation, and keeps the caches. It takes the place of another block's start_generation,
-  // and requires !has_caches().
-  void replace_collective(BlockCollective& collective);
   // Frees the exchanges without communication, also after an exception.
   void end_generation();
 
@@ -67,12 +64,6 @@ class GraphBlock {
   bool has_caches() const { return stale_exchange_ != nullptr; }
   // Also frees the caches of the corrected exchange, whose next pass is then a keyframe.
   void release_caches();
-
-  // The caches of the corrected exchange, for the worker that runs this block next. None is a collective
-  // call.
-  size_t count_moving_cache_bytes() const { return fresh_exchange_->get_coding().count_cache_bytes(); }
-  Bytes serialize_moving_caches() const { return fresh_exchange_->get_coding().serialize_caches(); }
-  void restore_moved_caches(ByteView state) { fresh_exchange_->replace_caches(state); }
 
   // Replaces `cache_state` with the caches that the pass of `step` reads. It changes no later result.
   void save_caches(Step step, Bytes& cache_state);

@@ -23,12 +23,6 @@ constexpr double kMinFreeGain = 0.015;
 constexpr double kLoadingPenalty = 0.07;
 // The loading thread takes at most half of the cores.
 constexpr double kMaxLoadingSlowdown = 2;
-// The error of a forecast for one step. Its margins pay for the caches that move with a block.
-constexpr double kForecastError = 0.03;
-// Standbys are loaded in advance once forecasts would shorten the step by this share, in a moving average
-// over so many steps.
-constexpr double kMinStandbyGain = 0.04;
-constexpr double kForecastGainStepCount = 16;
 // A partition is slow from the first slowdown on, until it falls below the second.
 constexpr double kSlowPartitionSlowdown = 1.3;
 constexpr double kRecoveredPartitionSlowdown = 1.15;
@@ -186,8 +180,7 @@ MovePolicy::MovePolicy(std::vector<double> block_loads, std::vector<uint32_t> ma
     : block_loads_(std::move(block_loads)),
       max_block_counts_(std::move(max_block_counts)),
       estimators_(max_block_counts_.size()),
-      estimates_(max_block_counts_.size()),
-      forecast_(max_block_counts_.size()) {}
+      estimates_(max_block_counts_.size()) {}
 
 std::vector<double> MovePolicy::compute_partition_loads(std::span<const PartitionId> block_partitions) const {
   check_invariant(block_partitions.size() == block_loads_.size(), "one partition per block");
@@ -221,15 +214,11 @@ void MovePolicy::add_step(std::span<const PartitionId> block_partitions,
   for (const PartitionId partition : partitions) {
     const double slowdown = get_unit_seconds(partition) / reference_seconds;
     if (busy_seconds[partition] > 0) {
-      if (estimates_[partition].error > 0) {
-        forecast_.add_sample(partition, slowdown, estimates_[partition].mean);
-      }
       estimators_[partition].add_sample(slowdown, typical_noise_);
     } else if (slowdown / kMaxLoadingSlowdown > estimates_[partition].value * (1 + typical_noise_)) {
       estimators_[partition].add_sample(slowdown / kMaxLoadingSlowdown, typical_noise_);
     }
   }
-  forecast_.end_step();
   typical_noise_ = compute_median_of(estimators_, &SlowdownEstimator::get_noise);
   std::ranges::transform(estimators_, estimates_.begin(), [&](const SlowdownEstimator& estimator) {
     return estimator.estimate_slowdown(typical_noise_);
@@ -252,61 +241,7 @@ void MovePolicy::update_slow_partitions() {
 std::vector<PartitionId> MovePolicy::choose_placement(std::span<const PartitionId> block_partitions,
                                                       const LoadedBlockPredicate& is_loaded,
                                                       bool allows_loading) const {
-  return plan_moves(block_partitions, estimates_, is_loaded, allows_loading);
-}
-
-std::vector<SlowdownEstimate> MovePolicy::forecast_slowdowns() const {
-  std::vector<SlowdownEstimate> estimates = estimates_;
-  for (PartitionId partition = 0; partition < estimates.size(); ++partition) {
-    if (SlowdownEstimate& estimate = estimates[partition]; estimate.error > 0) {
-      estimate = {forecast_.predict_slowdown(partition, estimate.value), kForecastError};
-    }
-  }
-  return estimates;
-}
-
-std::vector<PartitionId> MovePolicy::choose_next_placement(std::span<const PartitionId> block_partitions,
-                                                           const LoadedBlockPredicate& is_loaded) const {
-  return plan_moves(block_partitions, forecast_slowdowns(), is_loaded, /*allows_loading=*/false);
-}
-
-bool MovePolicy::observe_standby_gain(std::span<const PartitionId> block_partitions) {
-  const LoadedBlockPredicate is_loaded = [](BlockId /*block*/, PartitionId /*partition*/) { return true; };
-  const std::vector<SlowdownEstimate> forecasts = forecast_slowdowns();
-  const auto predict_time = [&](std::span<const SlowdownEstimate> estimates) {
-    std::vector<double> times =
-        compute_partition_loads(plan_moves(block_partitions, estimates, is_loaded, /*allows_loading=*/false));
-    for (PartitionId partition = 0; partition < times.size(); ++partition) {
-      times[partition] *= forecasts[partition].value;
-    }
-    return predict_step_time(times, typical_noise_);
-  };
-  const double gain = 1 - predict_time(forecasts) / predict_time(estimates_);
-  standby_gain_ += (gain - standby_gain_) / kForecastGainStepCount;
-  return standby_gain_ > kMinStandbyGain;
-}
-
-std::vector<PartitionId> choose_standbys(std::span<const PartitionId> block_partitions,
-                                         uint32_t partition_count, const std::vector<bool>& has_standby,
-                                         uint32_t index) {
-  // Adjacent partitions often share a host, and so its slowdowns.
-  const uint32_t distance = 1 + (partition_count - 1) * (index + 1) / (kSpreadStandbyCount + 1);
-  std::vector<PartitionId> holders(block_partitions.begin(), block_partitions.end());
-  std::vector<bool> is_served(partition_count);
-  for (BlockId block = 0; block < holders.size(); ++block) {
-    if (const PartitionId partition = holders[block]; !has_standby[block] && !is_served[partition]) {
-      is_served[partition] = true;
-      holders[block] = (partition + distance) % partition_count;
-    }
-  }
-  return holders;
-}
-
-std::vector<PartitionId> MovePolicy::plan_moves(std::span<const PartitionId> block_partitions,
-                                                std::span<const SlowdownEstimate> estimates,
-                                                const LoadedBlockPredicate& is_loaded,
-                                                bool allows_loading) const {
-  MovePlanner planner({block_loads_, max_block_counts_, estimates, is_loaded}, block_partitions,
+  MovePlanner planner({block_loads_, max_block_counts_, estimates_, is_loaded}, block_partitions,
                       compute_partition_loads(block_partitions));
   std::vector<PartitionId> best_placement = planner.get_placement();
   double best_time = planner.predict_time(typical_noise_);

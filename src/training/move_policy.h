@@ -9,21 +9,11 @@
 
 #include "common/ids.h"
 #include "training/slowdown_estimator.h"
-#include "training/slowdown_forecast.h"
 
 namespace halograph {
 
 // Whether a partition holds the static data of a block, so that it can run the block without loading it.
 using LoadedBlockPredicate = std::function<bool(BlockId block, PartitionId partition)>;
-
-// A slow period may be over before a load is. So this many blocks of each partition get a standby in advance.
-constexpr uint32_t kSpreadStandbyCount = 2;
-
-// `block_partitions`, but with another partition for one block of each that lacks a standby. `index` is below
-// kSpreadStandbyCount.
-std::vector<PartitionId> choose_standbys(std::span<const PartitionId> block_partitions,
-                                         uint32_t partition_count, const std::vector<bool>& has_standby,
-                                         uint32_t index);
 
 class MovePolicy {
  public:
@@ -44,35 +34,18 @@ class MovePolicy {
                                             const LoadedBlockPredicate& is_loaded,
                                             bool allows_loading = true) const;
 
-  // Whether the workers' last few steps predict their next one better than all steps do.
-  bool has_forecasts() const { return forecast_.get_persistence() > 0; }
-
-  // choose_placement without loading, by those forecasts, for the next step alone.
-  std::vector<PartitionId> choose_next_placement(std::span<const PartitionId> block_partitions,
-                                                 const LoadedBlockPredicate& is_loaded) const;
-
-  // Adds what the forecasts would gain in the next step if every partition held every block. Returns whether
-  // the recent gains repay the loads of choose_standbys.
-  bool observe_standby_gain(std::span<const PartitionId> block_partitions);
-
   // The partitions that should neither own a slice of an all-reduce nor relay, ascending.
   const std::vector<PartitionId>& get_slow_partitions() const { return slow_partitions_; }
 
  private:
   // By partition, with the fixed part of a step.
   std::vector<double> compute_partition_loads(std::span<const PartitionId> block_partitions) const;
-  std::vector<SlowdownEstimate> forecast_slowdowns() const;
-  std::vector<PartitionId> plan_moves(std::span<const PartitionId> block_partitions,
-                                      std::span<const SlowdownEstimate> estimates,
-                                      const LoadedBlockPredicate& is_loaded, bool allows_loading) const;
   void update_slow_partitions();
 
   std::vector<double> block_loads_;
   std::vector<uint32_t> max_block_counts_;
   std::vector<SlowdownEstimator> estimators_;  // by partition
   std::vector<SlowdownEstimate> estimates_;    // by partition
-  SlowdownForecast forecast_;
-  double standby_gain_ = 0;
   double typical_noise_ = kMinNoise;
   std::vector<PartitionId> slow_partitions_;
 };

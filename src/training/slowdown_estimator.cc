@@ -91,7 +91,7 @@ SlowdownEstimate SlowdownEstimator::estimate_slowdown(double typical_noise) cons
   const double noise =
       (kDeviationPerMeanDeviation * deviation_sum / mean + kPriorSampleCount * typical_noise) /
       (count + kPriorSampleCount);
-  return {mean * (1 + noise) / (1 + typical_noise), std::max(noise, typical_noise) / std::sqrt(count), mean};
+  return {mean * (1 + noise) / (1 + typical_noise), std::max(noise, typical_noise) / std::sqrt(count)};
 }
 
 }  // namespace halograph

@@ -16,7 +16,6 @@ struct SlowdownEstimate {
   double value = 1;
   // Its standard error, relative to it. It is 0 with too few samples for an estimate.
   double error = 0;
-  double mean = 1;
 };
 
 // Keeps the samples since the latest change of the worker's speed, so that it averages noise over many steps

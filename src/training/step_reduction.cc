@@ -63,12 +63,6 @@ void StepReduction::start_step(size_t local_block_count, size_t statistic_count,
 
 StepTotals StepReduction::reduce_shares(ByteView weights_digest, Transport& transport,
                                         std::span<const PartitionId> slow_partitions) {
-  std::vector<float>& own_values = requests_.partition_values;
-  if (requests_.update_partition_values) {
-    requests_.update_partition_values(own_values);
-  }
-  // A sole nonzero term is copied exactly.
-  sum_.add_terms(own_values, statistics_offset_ + statistic_count_ + partition_ * own_values.size());
   sum_.reduce_sums(transport, shares_.front(), TrafficClass::kAllReduce, slow_partitions);
   return decode_totals(weights_digest);
 }
@@ -91,7 +85,13 @@ void StepReduction::add_share(size_t block_index, const StepTotals& share, ByteV
   for (size_t index = 0; index < kComparedDigestBytes; ++index) {
     fields[kFirstDigestByte + index] = get_digest_byte(weights_digest, index);
   }
-  sum_.add_terms(std::span(shares_[block_index]).first(statistics_offset_ + statistic_count_));
+  // A sole nonzero term is copied exactly.
+  const std::span<float> partition_values = get_partition_values(block_index);
+  std::ranges::fill(partition_values, 0);
+  if (const std::vector<float>& own_values = requests_.partition_values; block_index == 0) {
+    std::ranges::copy(own_values, partition_values.begin() + partition_ * own_values.size());
+  }
+  sum_.add_terms(shares_[block_index]);
 }
 
 StepTotals StepReduction::decode_totals(ByteView weights_digest) {

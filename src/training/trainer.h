@@ -42,8 +42,6 @@ struct StepRequests {
   bool checkpoint_pending = false;
   // Equally many on each partition. The result has those of all partitions, in order and bit for bit.
   std::vector<float> partition_values;
-  // If it is not null, it may change those values just before the all-reduce.
-  std::function<void(std::span<float> values)> update_partition_values;
 };
 
 enum class TrainerPhase : uint8_t { kExactPass, kCachedPass, kAllReduce, kEvaluation };
@@ -120,7 +118,7 @@ class Trainer {
   // The largest age among the rows that this partition used in the last step, from their version stamps.
   virtual int64_t get_max_staleness() const = 0;
 
-  // Whether the next step reads no state of a block, so that blocks can move without their caches.
+  // Whether the next step reads no state of a block, so that get_blocks().move_blocks may precede it.
   virtual bool can_move_blocks() const = 0;
   virtual BlockGroup& get_blocks() = 0;
 };

@@ -201,21 +201,15 @@ void StepLoop::run_step() {
     mover->move_blocks();
   }
   const RunControls controls = context_.run.get_controls();
-  StepRequests local_requests{.checkpoint = is_checkpoint_due(controls),
-                              .checkpoint_pending = is_checkpoint_pending(controls)};
+  const StepRequests local_requests{
+      .checkpoint = is_checkpoint_due(controls),
+      .checkpoint_pending = is_checkpoint_pending(controls),
+      .partition_values = mover != nullptr ? mover->get_step_values() : std::vector<float>()};
   const MeshStatistics mesh_before = context_.mesh.get_statistics();
   const ThreadTimes thread_times = context_.get_thread_times();
   const Duration idle_time = context_.rounds.get_idle_time();
 
   const Instant step_start_time = runtime.get_time();
-  const auto subtract_idle_time = [&](Duration time) {
-    return std::max(time - (context_.rounds.get_idle_time() - idle_time), Duration{});
-  };
-  if (mover != nullptr) {
-    mover->add_step_values(
-        [&] { return convert_to_seconds(subtract_idle_time(runtime.get_time() - step_start_time)); },
-        local_requests);
-  }
   const StepRequests requests = context_.trainer.run_step(local_requests);
   const MeshStatistics mesh_after = context_.mesh.get_statistics();
   StepMeasurement measurement{
@@ -226,13 +220,14 @@ void StepLoop::run_step() {
       .thread_times = context_.get_thread_times() - thread_times,
       .round_trip_time = mesh_after.round_trip_time,
       .boundary_byte_count = mesh_after.boundary_byte_count - mesh_before.boundary_byte_count};
-  measurement.busy_time = subtract_idle_time(measurement.step_time);
+  measurement.busy_time =
+      std::max(measurement.step_time - (context_.rounds.get_idle_time() - idle_time), Duration{});
   if (!get_last_record(state).metrics().empty()) {
     measurement.kind = StepMeasurement::Kind::kEvaluation;
   }
 
   if (mover != nullptr) {
-    mover->end_step(requests.partition_values);
+    mover->end_step(requests.partition_values, convert_to_seconds(measurement.busy_time));
   }
 
   // The report shows the step before a receipt can, so a saved step is never ahead of it.

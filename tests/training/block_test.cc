@@ -216,9 +216,8 @@ class BlockMoveTest : public BlockTest {
           if (step % 2 == 0) {
             EXPECT_TRUE(wait_until([&] { return !mover->is_building(); }));
           }
-          StepRequests requests;
-          mover->add_step_values([] { return 1; }, requests);
-          mover->end_step(trainer->run_step(requests).partition_values);
+          mover->end_step(trainer->run_step({.partition_values = mover->get_step_values()}).partition_values,
+                          1);
           moved_block_count_ += mover->take_counts().moved_block_count;
           EXPECT_LE(store.get_blocks().size(), max_block_counts[partition]);
         }

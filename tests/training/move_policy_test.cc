@@ -43,10 +43,6 @@ class MoveReplay {
       }
       total_seconds += std::ranges::max(seconds);
       policy_.add_step(placement_, seconds);
-      forecast_step_count_ += policy_.has_forecasts() ? 1 : 0;
-      if (follows_forecasts_ && policy_.has_forecasts()) {
-        follow_forecasts();
-      }
       if (++step_ % kKeyframeInterval == 0) {
         move_blocks();
       }
@@ -54,38 +50,12 @@ class MoveReplay {
     return total_seconds / step_count;
   }
 
-  // From now on, blocks also move between keyframes.
-  void enable_forecasts() { follows_forecasts_ = true; }
-  int get_forecast_step_count() const { return forecast_step_count_; }
-  bool has_spread_standbys() const { return has_spread_standbys_; }
-
   uint32_t count_blocks(PartitionId partition) const { return std::ranges::count(placement_, partition); }
   int get_move_count() const { return move_count_; }
   int count_loads() const { return static_cast<int>(loaded_blocks_.size() - placement_.size()); }
   const MovePolicy& get_policy() const { return policy_; }
 
  private:
-  void follow_forecasts() {
-    if (!has_spread_standbys_ && policy_.observe_standby_gain(placement_)) {
-      has_spread_standbys_ = true;
-      std::vector<bool> has_standby(placement_.size());
-      for (uint32_t index = 0; index < kSpreadStandbyCount; ++index) {
-        const std::vector<PartitionId> holders =
-            choose_standbys(placement_, worker_count_, has_standby, index);
-        for (BlockId block = 0; block < holders.size(); ++block) {
-          has_standby[block] = has_standby[block] || holders[block] != placement_[block];
-          loaded_blocks_.emplace(block, holders[block]);
-        }
-      }
-    }
-    placement_ = policy_.choose_next_placement(placement_, [&](BlockId block, PartitionId partition) {
-      return loaded_blocks_.contains({block, partition});
-    });
-    for (BlockId block = 0; block < placement_.size(); ++block) {
-      EXPECT_TRUE(loaded_blocks_.contains({block, placement_[block]}));
-    }
-  }
-
   void move_blocks() {
     const auto is_loaded = [&](BlockId block, PartitionId partition) {
       return loaded_blocks_.contains({block, partition});
@@ -120,9 +90,6 @@ class MoveReplay {
   std::set<std::pair<BlockId, PartitionId>> loaded_blocks_;
   int step_ = 0;
   int move_count_ = 0;
-  int forecast_step_count_ = 0;
-  bool follows_forecasts_ = false;
-  bool has_spread_standbys_ = false;
 };
 
 double get_equal_slowdown(PartitionId /*partition*/) { return 1; }
@@ -134,43 +101,9 @@ TEST(MovePolicyTest, MovesNothingBetweenEqualWorkers) {
         MoveReplay replay(worker_count, blocks_per_worker, 2 * blocks_per_worker, noise, worker_count);
         replay.run_steps(1000, get_equal_slowdown);
         EXPECT_EQ(replay.get_move_count(), 0) << worker_count << " " << blocks_per_worker << " " << noise;
-        EXPECT_EQ(replay.get_forecast_step_count(), 0)
-            << worker_count << " " << blocks_per_worker << " " << noise;
       }
     }
   }
-}
-
-// Each worker is 2.5 times slower for about 5 steps in 60, which is too short for a load or a keyframe.
-TEST(MovePolicyTest, ForecastsFollowShortSlowPeriods) {
-  constexpr uint32_t kWorkerCount = 32;
-  for (uint64_t seed = 0; seed < 3; ++seed) {
-    const auto measure_step_time = [&](bool follows_forecasts) {
-      MoveReplay replay(kWorkerCount, 4, 7, 0.1, seed);
-      if (follows_forecasts) {
-        replay.enable_forecasts();
-      }
-      std::mt19937_64 random(seed);
-      std::vector<bool> is_slow(kWorkerCount);
-      const double step_time = replay.run_steps(400, [&](PartitionId partition) {
-        is_slow[partition] = is_slow[partition] ? random() % 5 > 0 : random() % 55 == 0;
-        return is_slow[partition] ? 2.5 : 1;
-      });
-      EXPECT_EQ(replay.has_spread_standbys(), follows_forecasts);
-      return step_time;
-    };
-    EXPECT_LT(measure_step_time(/*follows_forecasts=*/true),
-              0.9 * measure_step_time(/*follows_forecasts=*/false));
-  }
-}
-
-TEST(MovePolicyTest, LoadsNoStandbysInAdvanceForALastingSlowdown) {
-  MoveReplay replay(16, 4, 7, 0.1);
-  replay.enable_forecasts();
-  replay.run_steps(50, get_equal_slowdown);
-  replay.run_steps(300, [](PartitionId partition) { return partition == 3 ? 3 : 1; });
-  EXPECT_EQ(replay.count_blocks(3), 1);
-  EXPECT_FALSE(replay.has_spread_standbys());
 }
 
 TEST(MovePolicyTest, IgnoresSinglePause) {
