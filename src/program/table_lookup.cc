@@ -119,7 +119,7 @@ void EntrySums::write_entries(uint32_t begin, uint32_t end, std::span<float> out
   std::vector<size_t> offsets(end - begin + 1);
   visit_slots([&](uint32_t index, const float* /*sums*/) { ++offsets[index + 1]; });
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-  LargeVector<const float*> slots(offsets.back());
+  std::vector<const float*> slots(offsets.back());
   // Afterwards, each offset is the end of its entry's slots.
   visit_slots([&](uint32_t index, const float* sums) { slots[offsets[index]++] = sums; });
   std::vector<double> totals(width);

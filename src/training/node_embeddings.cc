@@ -67,6 +67,7 @@ void NodeEmbeddings::restore_tables(const proto::ModelState& state, std::span<co
 std::vector<Bytes> NodeEmbeddings::encode_tables() {
   follow_placement();
   std::vector<Bytes> payloads;
+  payloads.reserve(tables_.size());
   for (const auto& [block, table] : tables_) {
     payloads.push_back(encode_node_embeddings(table, get_width()));
   }

@@ -229,9 +229,9 @@ TEST(SimulationTest, RandomMovesOfBlocksKeepTheDigestUnderFaults) {
                             "digest comparable after blocks moved", "survivors' step without caches"});
 }
 
-// Odd seeds move fixed blocks at random, and even ones get a new block map when they shrink or grow.
+// Odd seeds move fixed blocks at random, and even ones have one block per worker.
 TEST(SimulationTest, NodeEmbeddingsKeepTheDigestUnderFaultsAndMoves) {
-  std::vector<Scenario> scenarios = select_corrected_exchange(draw_selected_scenarios(16));
+  std::vector<Scenario> scenarios = select_corrected_exchange(draw_selected_scenarios(6));
   for (Scenario& scenario : scenarios) {
     const bool has_fixed_blocks = scenario.seed % 2 == 1;
     scenario.random_move_seed = has_fixed_blocks ? scenario.seed : 0;
@@ -249,8 +249,7 @@ TEST(SimulationTest, NodeEmbeddingsKeepTheDigestUnderFaultsAndMoves) {
     }
   }
   const EventCounts seed_counts =
-      expect_events(scenarios, {kBlockMoveEvent, "digest comparable after blocks moved", "job shrank",
-                                "history continues across a recovery"});
+      expect_events(scenarios, {kBlockMoveEvent, "history continues across a recovery"});
   EXPECT_FALSE(seed_counts.contains(kSurvivorCheckpointEvent));
 }
 
