@@ -12,6 +12,7 @@ import argparse
 import json
 import time
 from pathlib import Path
+from typing import Any
 from unittest import mock
 
 import dgl
@@ -63,7 +64,8 @@ def export_weights(model: Model) -> dict[str, Tensor]:
     """With the keys of PyTorch Geometric's GraphSAGE."""
     own_weight, neighbor_weight = model.first_layer.weight.chunk(2, dim=1)
     layers = [(neighbor_weight, own_weight, model.first_layer.bias)]
-    layers += [(layer.fc_neigh.weight, layer.fc_self.weight, layer.fc_self.bias) for layer in model.layers]
+    convolutions: list[Any] = list(model.layers)
+    layers += [(layer.fc_neigh.weight, layer.fc_self.weight, layer.fc_self.bias) for layer in convolutions]
     return {
         f"convs.{index}.{key}": tensor.detach().clone().contiguous()
         for index, tensors in enumerate(layers)
@@ -97,7 +99,8 @@ def train_model(arguments: argparse.Namespace) -> None:
     training_start_time = time.perf_counter()
     for step in range(1, arguments.steps + 1):
         indices = order[(torch.arange(arguments.batch_size) + step * arguments.batch_size) % len(order)]
-        nodes, blocks = train_nodes[indices], []
+        nodes = train_nodes[indices]
+        blocks: list[Any] = []
         for fanout in reversed(arguments.fanouts):
             blocks.insert(0, dgl.to_block(graph.sample_neighbors(nodes, fanout), nodes))
             nodes = blocks[0].srcdata[dgl.NID]
