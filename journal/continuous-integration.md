@@ -43,7 +43,7 @@ CI had grown to 40 minutes on eight cores. These are CPU seconds of single runs,
 
 The tests are therefore compiled in groups too, for which about 20 private names changed. clang-tidy reads a group's concatenated text, because some checks skip included files. Its one loss is an unused `using` declaration whose name a later file of the group uses. A group with findings is checked file by file, which gives their locations.
 
-The simulation is now the largest cost: its 300 main seeds take 534, and all its tests have about 1,700 seeds. Its profile is flat. The leader takes 28%, the polling client with its checkers 26%, and training under 3%, so only fewer seeds would shorten it much, and they are its coverage. The two sanitized builds stay too, since the address and thread sanitizers exclude each other.
+The simulation is now the largest cost: its 300 main seeds take 534, and all its tests have about 1,700 seeds. Its profile is flat. The leader takes 28%, the polling client with its checkers 26%, and training under 3%, so only fewer seeds would shorten it much, and they are its coverage. The promise checker's tests follow, with 75 to 290 each, because their jobs train for as long as the faults last. The two sanitized builds stay too, since the address and thread sanitizers exclude each other.
 
 The stages no longer wait for each other. The sanitized builds start with the release build, and clang-tidy with the tests, both at idle priority. The simulation has its own queue at a low priority, so that the tests of etcd, which mostly wait, run beside it. The whole has not been timed on an idle host.
 
