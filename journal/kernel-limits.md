@@ -60,3 +60,33 @@ In fp32 the products run at their peak, and take 138 ns of about 360. Skipping t
 ## Captured programs
 
 A captured `GraphSAGE` of the main job's shape used 1.17, 1.19 and 1.15 times the CPU time of the built-in one, both in fp32. Each pair of jobs shared a Zen 5 core with AVX2, for 80 steps on 100,000 road-sensor nodes, and the time includes their set-up.
+
+## Against 0.4.1
+
+CPU ns per node and fresh step on Zen 3, as the fastest of three runs. A busy sibling thread made others up to 1.8 times as long.
+
+| Shape | 0.4.1 | fp32 | `mixed` |
+|---|---|---|---|
+| The main job's model, 78,000 nodes | 448 | 440 | 254 |
+| The same, 310,000 | 433 | 438 | 252 |
+| GCN | 351 | 299 | 223 |
+| GIN, normalized | 712 | 698 | 560 |
+| GAT | 1,548 | 1,303 | |
+| Width 16 | 230 | **260** | 160 |
+| Width 64 | 1,086 | **1,136** | 633 |
+| 5 layers of width 64, normalized, residual | 2,870 | **2,935** | 1,981 |
+| Two layers; one | 176; 17 | 172; 18 | 112; 13 |
+| Power law with a 30% cut | 968 | **1,048** | 638 |
+| Power law without locality | 625 | **733** | 517 |
+| Width 256 | 15,500 | 13,100 | 9,290 |
+| Width 512 | 36,800 | 26,500 | 28,100 |
+| 2,700 nodes | 404 | **454** | 325 |
+
+So `mixed` is 1.75 times as fast on the main job's model (target: 2.1), and fp32 is level (target: 1.25). **At width 512, `mixed` is slower than fp32,** which skips zeros. The step times of whole jobs are in [the design](../docs/design/kernels.md#speed).
+
+Two changes were built for Zen 3, and timed there by their omission, with the same noise:
+
+| Change | Width 32; 256; 512 without it |
+|---|---|
+| Wide operands of the weight gradient are copied, because their strips conflict in the cache's sets, and its sums are prefetched | 257; 9,930; 29,400, so it gains about 5% |
+| `vbroadcastss` instead of `vpbroadcastd`. The guess that the latter takes an arithmetic port was wrong | 257; 9,290; 31,900, so only width 512 may gain |
