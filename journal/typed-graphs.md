@@ -19,3 +19,16 @@ A first GraphSAGE layer depends only on static aggregates, so a captured model c
 ## Checks
 
 `tests/e2e/typed_graphs` compares seeded graphs with PyTorch Geometric. They have a type without features, one with fewer nodes than workers, duplicate edges, loops and a hub. The first 8 losses agree within 1e-5 on 3 workers. For GATv2 only the first 3 do: PyTorch's own losses in fp32 and fp64 differ by 1e-4 later.
+
+## Accuracy
+
+`python -m bench.models.typed_accuracy FILE`, on 3 workers. These are the mean test accuracies at the best validation step, with their deviations over 3 seeds. Only the types without features have embeddings, of width 32.
+
+| Graph | Embeddings | Halograph | PyTorch Geometric |
+|---|---|---|---|
+| ACM | No | 84.4 ± 1.0 | 85.1 ± 4.8 |
+| | Yes | 79.8 ± 0.5 | 80.1 ± 1.4 |
+| Freebase | No | 42.2 ± 1.7 | 43.4 |
+| | Yes | 53.8 ± 1.2 | 55.9 ± 3.4 |
+
+The last column is of an earlier script for the same model. With `--peer`, this one gives 82.1 ± 4.3 and 43.4 without embeddings. Freebase has no features, so its model is almost constant without them.

@@ -112,7 +112,7 @@ class TypedTableConverter:
     def convert_pairs(self, key: str, source: Any, edge_names: list[str]) -> dict[str, Any]:
         """Returns the flags that have no key."""
         parts = open_parts(source, "pairs", self._checks_parts)
-        names = self._selections["pair_columns"] or (
+        names = list(map(str, self._selections["pair_columns"])) or (
             edge_names if set(edge_names) <= find_column_types(parts).keys() else []
         )
         path = self._directory / "pairs.columns"

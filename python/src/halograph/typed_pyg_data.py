@@ -84,7 +84,7 @@ def prepare_hetero_data(
                     np.save(path / f"{name}.npy", convert_timestamps(values))
                 elif values is not None:
                     write_array(path / f"{name}.npy", values)
-            if key in (node_ids or {}):
+            if node_ids is not None and key in node_ids:
                 write_names(path / "node_ids.txt", node_ids[key])
         pattern = re.compile(rf"{re.escape(str(directory))}/(?:nodes|edges)/(\w+)/(\w+)\.(?:npy|txt)")
         with translate_input_errors(lambda message: pattern.sub(r"\2 of \1", message)):

@@ -91,7 +91,8 @@ class SampleGraph:
         """Returns the mask of the edges of `domain`."""
         sources, destinations = self.get_tensor("edge_index", domain)
         is_loop = sources == destinations
-        return {"edge": torch.ones_like(is_loop), "loop": is_loop, "non_loop": ~is_loop}[get_kind(domain)]
+        masks: dict[str, Tensor] = {"edge": torch.ones_like(is_loop), "loop": is_loop, "non_loop": ~is_loop}
+        return masks[get_kind(domain)]
 
     def count_rows(self) -> dict[str, int]:
         edge_counts = {

@@ -145,7 +145,7 @@ class TypedSampleGraph(SampleGraph):
         if len(counts) == 1 or not isinstance(output, Tensor) or output.shape[:1] != (sum(counts),):
             return output
         position = self.list_node_domains().index(domain)
-        scores = output.split(counts)[position]
+        scores = torch.split(output, counts)[position]
         if tracer:
             symbol = tracer.get_symbol(output)
             if symbol.domains != self.list_node_domains():
