@@ -70,14 +70,14 @@ An instance normalization reaches the tracer as the same ATen operator, so the c
 | Window only | 3.89 / 7.64 | 3.914 / 7.684 | 3.917 / 7.621 | 3.946 / 7.782 |
 | With the time of day | 3.74 / 7.30 | 3.751 / 7.306 | 3.767 / 7.375 | 3.769 / 7.415 |
 | The same, horizon 3 | RMSE 4.99 | 2.730 / 5.059 | 2.731 / 5.049 | 2.735 / 5.068 |
-| With node embeddings, from one-hot features | 3.56 / 6.96 | 3.553 / 6.952 | | |
-| The same with a mask and 25% missing | 3.75 / 7.24 | 3.710 / 7.204 | | |
+| With node embeddings | 3.56 / 6.96 | 3.562 / 6.988 | | |
+| The same with a mask and 25% missing | 3.75 / 7.24 | 3.736 / 7.276 | | |
 
 With horizon 12, both models are at most 1.1% worse than PyTorch, and with horizon 3 at most 1.4%.
 
 The last column is from the script's first version, which was 0.4 to 1.9% worse than PyTorch throughout. It assumed that early stopping makes a job return its best model, which holds only for the whitened optimizer, and so scored step 2,000. From the same weights and on the same windows, PyTorch has the same loss within 1e-7 at step 10 and within 0.2% at the last one. Its mean for the row "Window only" is then 3.903 / 7.630 at the best step, and 3.937 / 7.752 at the last.
 
-The first 8 losses of tsl's models on Los-loop, with 3 workers and batches of 2, differ from PyTorch's by at most 2.7e-7 for DCRNN, 2.0e-7 for GRU and GCN, and 4.0e-6 for Graph WaveNet without its learned adjacency. That covers sensors on all nodes and on every twentieth.
+The first 8 losses of tsl's models on Los-loop, with 3 workers and batches of 2, differ from PyTorch's by at most 2.7e-7 for DCRNN, 2.0e-7 for GRU and GCN, and 4.0e-6 for Graph WaveNet without its learned adjacency. That covers sensors on all nodes and on every twentieth. With batches of 4 and the statistics of the whole batch, they differ by 1.1e-7, 1.1e-7 and 2.8e-6.
 
 With `--exchange corrected` on 4 workers, the test MAE was within 0.4% of the exact job's in six pairs of runs, for 16% of the bytes. Those were three seeds each of Los-loop with 500 steps and of a generated graph of 8,000 nodes with 300.
 
@@ -85,7 +85,7 @@ On noise whose test period has a deviation of 9.984, the RMSE is 9.986.
 
 ## Speed
 
-[Benchmarks](../docs/benchmarks.md#forecasting) has the step times. On one core of a busy machine with AVX-512, three alternating runs gave 0.97 to 1.09 s against PyTorch Geometric's 4.2 to 5.2 s, and 1.6 to 2.8% for reading. Reading and verifying takes 1.6 ns per reading. In a profile of 250,000 nodes, standardizing the window took another 1.5% of the samples and the loss 1.5%, and matrix products and aggregations 49%. The estimate of `plan` assumes 3 ns per reading for all of it. On 2 workers it gave the measured bytes per step, and 356 MB for a measured 313 MB.
+[Benchmarks](../docs/benchmarks.md#forecasting) has the step times. On one core of a busy machine with AVX-512, three alternating runs gave 0.97 to 1.09 s against PyTorch Geometric's 4.2 to 5.2 s, and 1.6 to 2.8% for reading. Reading and verifying takes 1.6 ns per reading. In a profile of 250,000 nodes, standardizing the window took another 1.5% of the samples and the loss 1.5%, and matrix products and aggregations 49%. With the defaults of a large job, three later alternating runs on a heavily loaded Zen 5 gave 0.32 to 0.35 CPU seconds against 3.7 to 4.5, and 2.5 to 5.1% for reading. The estimate of `plan` assumes 3 ns per reading for all of it. On 2 workers it gave the measured bytes per step, and 356 MB for a measured 313 MB.
 
 The other figures here are CPU seconds per step on a busy machine, as ranges of three alternating runs.
 

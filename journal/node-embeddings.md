@@ -40,3 +40,9 @@ The model state has up to four sets of weights: the optimizer's, their average, 
 ## Replicas
 
 The weights have five replicas because they are small. Embeddings are as large as caches, and have two, which a save requires. Unlike a lost cache, a lost piece revokes an unsaved commit, and stops the job if it is of the saved step. Survivors cannot continue from their own step, because a lost worker takes its part of that step with it.
+
+## Results
+
+On Los-loop, 8 columns lower the test MAE from 3.751 to 3.562, as the mean of three seeds of `bench.models.forecast_accuracy --captured`. PyTorch has 3.56.
+
+A built-in model with embeddings runs as a program, in fp32 and on all rows. On the road-sensor graph with 1 million nodes, three layers of width 32 and two workers of a busy machine, 16 columns raised a step from 0.074 s to 0.45 s and a worker's peak memory from 0.66 GB to 1.32 GB, of 2.04 GB reserved. That is one run each. The subgraph passes would need a gradient of their first layer's input, which they aggregate only once, and that was not built.

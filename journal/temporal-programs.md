@@ -31,6 +31,18 @@ A dense sum per chunk costs the table's size for each chunk. Atomic integer sums
 
 The largest table misses the aim of twice the smallest. It has one row per three nodes, and every row misses the cache three times.
 
+A whole step meets that aim on 1 million nodes, with the model of `bench.models.operator_speed`. These are CPU seconds of the training thread in three alternating runs, on a heavily loaded Zen 5. The two ways of adding the chunks gave one digest.
+
+| Rows | Adding the chunks | Step |
+|---|---|---|
+| 8 | Either; measured with the sort | 0.16, 0.15, 0.21 |
+| 100,000 | **In order, into a dense array of totals** | 0.26, 0.24, 0.28 |
+| 100,000 | By entry, after a counting sort of the slots (commit 4dba2984) | 0.29, 0.38, 0.37 |
+
+The sort was meant to save the random writes to 26 MB of totals. But it replaces them with random reads of up to 128 MB of slots, and was reverted. A graph that is not much larger than the table cannot meet the aim, because Adam updates every row.
+
+SGFormer on 5,000 nodes took 178 ms (146 to 216) at width 256 against PyTorch Geometric's 424 (381 to 460), and 732 ms (548 to 742) at width 512 against 1,132 (1,110 to 1,136), by that script with `--clock cpu`.
+
 ## Time
 
 `Linear` on [batch, time, node, channel] merges the nodes into an earlier axis. A field for that outer factor would have touched every rule. But an axis of rows was already a list of domains, so the merged axis is the nodes repeated once per time step, and no rule changed. `nn.GRU` then decomposes by itself. `nn.LSTM` and `scaled_dot_product_attention` need their fused kernels turned off; for the latter, the wrong gradient was that of PyTorch, whose backward pass read a result of the decomposition.

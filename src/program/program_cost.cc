@@ -67,10 +67,9 @@ struct StageSizes {
 void add_entry_sums(const ValueGraph& graph, const Value& value, uint32_t thread_count, MemoryCost& cost) {
   const TableShape shape = get_table_shape(graph, value);
   const Domain domain = graph[value.inputs[0]].domain;
-  const double slot_bytes = 2 * 4.0 * (shape.entry_width + 1) + sizeof(const float*);
+  const double slot_bytes = 2 * 4.0 * (shape.entry_width + 1);
   const double row_bytes = slot_bytes * shape.index_count;
-  cost.fixed_bytes +=
-      8.0 * (thread_count + 1) * shape.entry_count + 8.0 * thread_count * shape.entry_width + row_bytes;
+  cost.fixed_bytes += 8.0 * value.width + 8.0 * thread_count * shape.entry_count + row_bytes;
   if (domain != Domain::kGlobal) {
     MemoryCost::CappedCost slots = {.max_bytes = 2.0 * kMaxChunkCount * shape.entry_count * slot_bytes};
     (is_edge_domain(domain) ? slots.bytes_per_edge : slots.bytes_per_row) = row_bytes;

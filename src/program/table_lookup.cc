@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <numeric>
 
 #include "program/chunk_sums.h"
 
@@ -10,7 +9,7 @@ namespace halograph::program {
 namespace {
 
 constexpr uint32_t kNoEntry = UINT32_MAX;
-constexpr size_t kPrefetchedSlotCount = 16;
+constexpr size_t kPrefetchedSlotCount = 8;
 
 // A negative index counts from the end. A captured program has checked the index before.
 uint32_t find_entry(float index, const TableShape& shape) {
@@ -70,7 +69,10 @@ void evaluate_entry_sums(const Operands& operands) {
 }
 
 EntrySums::EntrySums(TableShape shape, uint32_t thread_count)
-    : shape_(shape), chunks_(size_t{2} * kMaxChunkCount), threads_(thread_count) {}
+    : shape_(shape),
+      chunks_(size_t{2} * kMaxChunkCount),
+      threads_(thread_count),
+      totals_(size_t{shape.entry_count} * shape.entry_width) {}
 
 void EntrySums::start_chunk(int thread_index, uint32_t chunk_index) {
   threads_[thread_index].chunk = &chunks_[chunk_index];
@@ -104,41 +106,32 @@ void EntrySums::finish_chunk(int thread_index) {
   }
 }
 
-// A counting sort lists each entry's slots in the order of the chunks, so a slot is the only random access.
-void EntrySums::write_entries(uint32_t begin, uint32_t end, std::span<float> output) const {
-  const size_t width = shape_.entry_width;
-  const auto visit_slots = [&](const auto& visit_slot) {
-    for (const Chunk& chunk : chunks_) {
-      for (size_t slot = 0; slot < chunk.entries.size(); ++slot) {
-        if (const uint32_t index = chunk.entries[slot] - begin; index < end - begin) {
-          visit_slot(index, &chunk.sums[slot * width]);
-        }
-      }
-    }
-  };
-  std::vector<size_t> offsets(end - begin + 1);
-  visit_slots([&](uint32_t index, const float* /*sums*/) { ++offsets[index + 1]; });
-  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-  std::vector<const float*> slots(offsets.back());
-  // Afterwards, each offset is the end of its entry's slots.
-  visit_slots([&](uint32_t index, const float* sums) { slots[offsets[index]++] = sums; });
-  std::vector<double> totals(width);
-  for (size_t entry = begin, slot = 0; entry < end; ++entry) {
-    std::ranges::fill(totals, 0);
-    for (; slot < offsets[entry - begin]; ++slot) {
-      prefetch_values(slots[std::min(slot + kPrefetchedSlotCount, slots.size() - 1)], width);
-      std::transform(totals.begin(), totals.end(), slots[slot], totals.begin(), std::plus());
-    }
-    std::ranges::transform(totals, &output[entry * width],
-                           [](double total) { return static_cast<float>(total); });
-  }
-}
-
 void EntrySums::write_total(std::span<float> output, ThreadPool& pool) {
+  const size_t width = shape_.entry_width;
   const size_t task_count = std::min<size_t>(pool.get_thread_count(), shape_.entry_count);
   pool.run_tasks(task_count, [&](size_t task_index, int /*thread_index*/) {
-    write_entries(task_index * shape_.entry_count / task_count,
-                  (task_index + 1) * shape_.entry_count / task_count, output);
+    const size_t begin = task_index * shape_.entry_count / task_count;
+    const size_t end = (task_index + 1) * shape_.entry_count / task_count;
+    const std::span totals = std::span(totals_).subspan(begin * width, (end - begin) * width);
+    std::ranges::fill(totals, 0);
+    std::vector<uint32_t> slots;
+    for (const Chunk& chunk : chunks_) {
+      slots.clear();
+      for (uint32_t slot = 0; slot < chunk.entries.size(); ++slot) {
+        if (begin <= chunk.entries[slot] && chunk.entries[slot] < end) {
+          slots.push_back(slot);
+        }
+      }
+      const auto get_totals = [&](size_t index) { return &totals_[chunk.entries[slots[index]] * width]; };
+      for (size_t index = 0; index < slots.size(); ++index) {
+        prefetch_values(get_totals(std::min(index + kPrefetchedSlotCount, slots.size() - 1)), width);
+        double* entry_totals = get_totals(index);
+        std::transform(entry_totals, entry_totals + width, &chunk.sums[slots[index] * width], entry_totals,
+                       std::plus());
+      }
+    }
+    std::ranges::transform(totals, &output[begin * width],
+                           [](double total) { return static_cast<float>(total); });
   });
   for (Chunk& chunk : chunks_) {
     chunk.entries.clear();

@@ -58,11 +58,10 @@ class EntrySums {
     std::vector<OpenSlot> open_slots;  // by entry
   };
 
-  void write_entries(uint32_t begin, uint32_t end, std::span<float> output) const;
-
   TableShape shape_;
   std::vector<Chunk> chunks_;
   std::vector<ThreadState> threads_;
+  LargeVector<double> totals_;
 };
 
 }  // namespace halograph::program
