@@ -6,7 +6,8 @@ from typing import Any
 
 import numpy as np
 import torch
-from halograph.torch_models import build_model, standardize_columns
+from halograph.standardization import standardize_columns
+from halograph.torch_models import build_model
 from sklearn.metrics import roc_auc_score
 from torch import Tensor
 from torch.nn import functional
