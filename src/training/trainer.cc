@@ -413,19 +413,27 @@ class PartitionTrainer final : public Trainer {
 
 }  // namespace
 
-std::unique_ptr<Trainer> make_trainer(const TrainerOptions& options, const DatasetInfo& dataset,
-                                      std::vector<ShardData> block_shards, Transport& transport,
-                                      ThreadPool& pool) {
-  ModelSpec spec = make_model_spec(options.config, dataset);
-  if (options.recomputes_activations) {
+ModelSpec make_trainer_spec(const JobConfig& config, const DatasetInfo& dataset, bool recomputes_activations) {
+  ModelSpec spec = make_model_spec(config, dataset);
+  if (recomputes_activations) {
     spec = enable_recomputation(std::move(spec));
   }
   validate_model_spec(spec);
-  check_invariant(options.config.wire_bits != 0, "options.config is resolved");
+  check_invariant(config.wire_bits != 0, "config is resolved");
+  return spec;
+}
+
+std::unique_ptr<Trainer> make_trainer(const TrainerOptions& options, const DatasetInfo& dataset,
+                                      std::vector<ShardData> block_shards, Transport& transport,
+                                      ThreadPool& pool) {
+  ModelSpec spec = make_trainer_spec(options.config, dataset, options.recomputes_activations);
   auto own_store =
       options.block_store != nullptr ? nullptr : std::make_unique<BlockStore>(/*max_log_bytes=*/0);
   BlockStore& store = own_store ? *own_store : *options.block_store;
-  store.build_missing_blocks(spec, dataset, options.partition_map, std::move(block_shards), transport, pool);
+  check_invariant(options.partition_map.partition_count == transport.get_partition_count(),
+                  "the partition map matches the transport");
+  store.set_inputs(spec, dataset, options.partition_map, pool);
+  store.build_missing_blocks(get_block_partitions(options.partition_map), std::move(block_shards), transport);
   return std::make_unique<PartitionTrainer>(options, std::move(spec), store, std::move(own_store),
                                             transport.get_partition(), pool);
 }

@@ -26,6 +26,9 @@ class BlockStore;
 // The result's config has passed through resolve_optimizer_defaults.
 ModelSpec make_model_spec(const JobConfig& config, const DatasetInfo& dataset);
 
+// The spec with which make_trainer builds blocks. The last argument is as in TrainerOptions.
+ModelSpec make_trainer_spec(const JobConfig& config, const DatasetInfo& dataset, bool recomputes_activations);
+
 // The state of one step, as complete files' payloads.
 struct Snapshot {
   Step step = 0;

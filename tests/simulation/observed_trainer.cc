@@ -276,7 +276,7 @@ void observe_training(const TrainingObservers& observers, Node& node, WorkerEnvi
     }
     return open_dataset(location, options);
   };
-  environment.make_background_thread = [&node, step_time = observers.scenario.step_time] {
+  environment.make_background_thread = [&node, step_time = observers.scenario.step_time](bool /*has_low_priority*/) {
     record_event(kBlockBuildEvent);
     node.process->sleep_for(node.process->get_scheduler().get_random().draw_duration(1ms, step_time / 2));
   };

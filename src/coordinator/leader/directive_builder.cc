@@ -12,11 +12,13 @@
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/job_replay.h"
+#include "coordinator/leader/member_capacity.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/network_cut.h"
 #include "coordinator/leader/recovery_cost.h"
 #include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/unsaved_commit.h"
+#include "coordinator/leader/worker_pool.h"
 #include "training/continuation.h"
 #include "training/job_map.h"
 
@@ -187,22 +189,41 @@ void add_run(const ClusterState& state, const Job& job, const Worker& worker, pr
   }
 }
 
+// The worker builds blocks from the logs of all members that it does not replace for their silence.
+proto::Assignment make_upcoming_assignment(const ClusterState& state, const Job& job, const Worker& worker,
+                                           PartitionId partition, const proto::Layout& layout) {
+  proto::Assignment assignment = make_assignment(state, job, job.record.generation() + 1, partition, layout);
+  if (!is_same_block_map(layout.partition_map(), job.record.layout().partition_map())) {
+    return assignment;
+  }
+  assignment.set_thread_count(
+      worker.partition ? job.record.members(static_cast<int>(*worker.partition)).thread_count()
+                       : choose_member_thread_count(job, compute_core_shares(state).at(worker.info.name())));
+  for (int index = 0; index < job.record.members_size(); ++index) {
+    if (job.generation.move || std::cmp_not_equal(index, partition)) {
+      assignment.add_setup_log_addresses(job.record.members(index).member().address());
+    }
+  }
+  return assignment;
+}
+
 void add_upcoming_assignment(const ClusterState& state, const Job& job, const Worker& worker,
                              proto::Directive& directive) {
   const Move& move = *job.generation.move;
   const auto entry = std::ranges::find(move.workers, worker.info.name());
   if (entry != move.workers.end() && needs_move_preparation(job, worker)) {
     *directive.mutable_upcoming_assignment() =
-        make_assignment(state, job, job.record.generation() + 1, entry - move.workers.begin(), move.layout);
+        make_upcoming_assignment(state, job, worker, entry - move.workers.begin(), move.layout);
   }
 }
 
-void add_spare_prefetch(const ClusterState& state, const Job& job, PartitionId partition,
+void add_spare_prefetch(const ClusterState& state, const Job& job, const Worker& worker,
                         proto::Directive& directive) {
   // The job may have shrunk since the prefetch was planned.
-  if (partition < job.record.layout().partition_map().partition_count()) {
+  if (const PartitionId partition = worker.prefetched_partition.second;
+      partition < job.record.layout().partition_map().partition_count()) {
     *directive.mutable_upcoming_assignment() =
-        make_assignment(state, job, job.record.generation() + 1, partition, job.record.layout());
+        make_upcoming_assignment(state, job, worker, partition, job.record.layout());
   }
 }
 
@@ -371,9 +392,9 @@ proto::Directive build_directive(const ClusterState& state, const Worker& worker
     if (job.generation.move) {
       add_upcoming_assignment(state, job, worker, directive);
     }
-  } else if (const auto& [job_id, partition] = worker.prefetched_partition;
+  } else if (const std::string& job_id = worker.prefetched_partition.first;
              state.unfinished_job_ids.contains(job_id)) {
-    add_spare_prefetch(state, state.jobs.at(job_id), partition, directive);
+    add_spare_prefetch(state, state.jobs.at(job_id), worker, directive);
   }
   // Unfinished jobs come first, because the repair of finished ones can fill every directive for minutes.
   for (const bool is_unfinished : {true, false}) {
