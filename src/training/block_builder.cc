@@ -8,7 +8,8 @@ namespace halograph {
 BlockBuilder::BlockBuilder(Runtime& runtime, const BlockStore& store, std::vector<BlockId> blocks,
                            ReadInputs read_inputs, std::function<void()> notify_end)
     : blocks_(std::move(blocks)) {
-  auto build_blocks = [this, &store, read_inputs = std::move(read_inputs), notify_end = std::move(notify_end)] {
+  auto build_blocks = [this, &store, read_inputs = std::move(read_inputs),
+                       notify_end = std::move(notify_end)] {
     try {
       BlockInputs inputs = read_inputs(is_cancelled_);
       state_ = State::kBuilding;

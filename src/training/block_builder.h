@@ -26,8 +26,9 @@ class BlockBuilder {
 
   // Both functions run on the builder's thread, the second after the last change of the state. `store` must
   // outlive the builder.
-  BlockBuilder(Runtime& runtime, const BlockStore& store, std::vector<BlockId> blocks, ReadInputs read_inputs,
-               std::function<void()> notify_end = [] {});
+  BlockBuilder(
+      Runtime& runtime, const BlockStore& store, std::vector<BlockId> blocks, ReadInputs read_inputs,
+      std::function<void()> notify_end = [] {});
   // Cancels the thread, and waits for it.
   ~BlockBuilder() { is_cancelled_ = true; }
 

@@ -321,11 +321,12 @@ void BlockMover::receive_logs() {
   }
   if (const Worker& worker = workers_[partition_]; worker.unsent_round_count == 0) {
     const auto logs = std::make_shared<std::vector<Bytes>>(std::exchange(received_logs_, {}));
-    builder_ = std::make_unique<BlockBuilder>(
-        context_.source.runtime, context_.store, worker.incoming_blocks,
-        [&source = context_.source, blocks = worker.incoming_blocks, logs](const std::atomic<bool>& is_cancelled) {
-          return BlockInputs{source.read_blocks(blocks, is_cancelled), std::move(*logs)};
-        });
+    builder_ = std::make_unique<BlockBuilder>(context_.source.runtime, context_.store, worker.incoming_blocks,
+                                              [&source = context_.source, blocks = worker.incoming_blocks,
+                                               logs](const std::atomic<bool>& is_cancelled) {
+                                                return BlockInputs{source.read_blocks(blocks, is_cancelled),
+                                                                   std::move(*logs)};
+                                              });
   }
 }
 

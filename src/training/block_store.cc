@@ -139,9 +139,9 @@ LoadedBlocks BlockStore::build_all_blocks(std::span<const PartitionId> block_par
   LoadedBlocks blocks;
   router.run_blocks([&](size_t index) {
     LoadedBlock& loaded = blocks[router.get_blocks()[index]];
-    loaded.log = SetupLog::record_setup(router.get_collective(index), max_log_bytes, [&](BlockCollective& view) {
-      build_block(std::move(shards[index]), view, loaded);
-    });
+    loaded.log = SetupLog::record_setup(
+        router.get_collective(index), max_log_bytes,
+        [&](BlockCollective& view) { build_block(std::move(shards[index]), view, loaded); });
   });
   return blocks;
 }
@@ -204,8 +204,8 @@ LoadedBlocks BlockStore::build_blocks_alone(std::span<const BlockId> blocks, std
 }
 
 LoadedBlocks BlockStore::rebuild_blocks(Transport& builders, std::span<const BlockId> missing_blocks,
-                                        std::vector<PartitionId> block_builders, std::vector<ShardData> shards,
-                                        std::span<const Bytes> messages,
+                                        std::vector<PartitionId> block_builders,
+                                        std::vector<ShardData> shards, std::span<const Bytes> messages,
                                         const std::atomic<bool>& is_cancelled) const {
   BlockRouter router(builders, std::move(block_builders), plan_setup_route(builders));
   check_invariant(shards.size() == router.get_blocks().size(), "each missing block has its shards");
@@ -220,9 +220,9 @@ LoadedBlocks BlockStore::rebuild_blocks(Transport& builders, std::span<const Blo
   LoadedBlocks blocks;
   router.run_blocks([&](size_t index) {
     LoadedBlock& loaded = blocks[missing_blocks[router.get_blocks()[index]]];
-    loaded.log =
-        calls.repeat_setup(router.get_collective(index), missing_blocks, logs.payloads[index], is_cancelled,
-                           [&](BlockCollective& view) { build_block(std::move(shards[index]), view, loaded); });
+    loaded.log = calls.repeat_setup(
+        router.get_collective(index), missing_blocks, logs.payloads[index], is_cancelled,
+        [&](BlockCollective& view) { build_block(std::move(shards[index]), view, loaded); });
   });
   return blocks;
 }
@@ -244,8 +244,7 @@ void BlockStore::build_block(ShardData shards, BlockCollective& collective, Load
   loaded.load = static_cast<uint64_t>(compute_partition_load({.node_count = graph.owned_count,
                                                               .edge_count = graph.edge_sources.size(),
                                                               .halo_row_count = graph.halo_count}));
-  loaded.cut_edge_share =
-      needs_cut_edge_share(spec.config) ? measure_cut_edge_share(graph, collective) : 0;
+  loaded.cut_edge_share = needs_cut_edge_share(spec.config) ? measure_cut_edge_share(graph, collective) : 0;
   loaded.block = std::make_unique<GraphBlock>(spec, std::move(partition), collective, pool);
 }
 

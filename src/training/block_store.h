@@ -44,7 +44,8 @@ class BlockStore {
   std::vector<BlockId> list_missing_blocks(std::span<const BlockId> blocks) const;
 
   // Precedes the building of blocks, and ignores later calls. `pool` must outlive the store.
-  void set_inputs(const ModelSpec& spec, const DatasetInfo& dataset, const PartitionMap& map, ThreadPool& pool);
+  void set_inputs(const ModelSpec& spec, const DatasetInfo& dataset, const PartitionMap& map,
+                  ThreadPool& pool);
 
   // A collective call. `missing_shards` has the shards of list_missing_blocks(get_partition_blocks(...)).
   // Unless all blocks are missing, the logs travel in one round, and only partitions that build wait.
@@ -71,7 +72,7 @@ class BlockStore {
   const LoadedBlocks& get_blocks() const { return blocks_; }
   // Whether every block has its log, and if so their signature. Otherwise it is 0.
   bool has_logs() const;
-  uint32_t get_log_signature() const ;
+  uint32_t get_log_signature() const;
 
   // The whole graph's measure_cut_edge_share, or 0 unless the job needs it.
   double get_cut_edge_share() const { return blocks_.begin()->second.cut_edge_share; }

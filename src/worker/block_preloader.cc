@@ -69,8 +69,8 @@ void BlockPreloader::start_builder(LoadedGraph* member_graph) {
     spare_graph_ = std::make_unique<LoadedGraph>(upcoming);
   }
   LoadedGraph& graph = spare_graph_ ? *spare_graph_ : *member_graph;
-  const std::vector<BlockId> blocks =
-      graph.store.list_missing_blocks(get_partition_blocks(get_partition_map(upcoming), upcoming.partition()));
+  const std::vector<BlockId> blocks = graph.store.list_missing_blocks(
+      get_partition_blocks(get_partition_map(upcoming), upcoming.partition()));
   if (blocks.empty()) {
     report_preparation();
   } else if (!graph.can_run_assignment(upcoming) || !graph.store.has_logs()) {

@@ -254,8 +254,7 @@ void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& 
                 snapshot.step);
   }
   run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
-    report.set_training_density(
-        graph_->store.compute_training_density(trainer.get_blocks().get_block_ids()));
+    report.set_training_density(graph_->store.compute_training_density(trainer.get_blocks().get_block_ids()));
     report.set_rebuilt_caches(step > 0 && !has_restored_caches);
   });
 }
@@ -403,7 +402,6 @@ CheckpointDestination JobRunner::make_destination(const proto::Assignment& assig
     manifest.set_job_id(assignment.job_id());
     manifest.set_generation(assignment.generation());
     *manifest.mutable_partition_map() = assignment.partition_map();
-    manifest.set_replay_maps_json(assignment.replay_maps_json());
     manifest.set_input_description(format_input_description(graph_->dataset));
     manifest.set_config_json(assignment.config_json());
     manifest.set_dataset_checksum(assignment.dataset_checksum());

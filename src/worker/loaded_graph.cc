@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "dataset/partition/block_map.h"
-#include "training/job_settings.h"
+#include "model/automatic_modes.h"
 #include "worker/shard_loader.h"
 
 namespace halograph {

@@ -1,7 +1,8 @@
-// Service::kSetupLogs, by which a worker obtains the set-up logs for blocks that the next generation gives it.
+// Service::kSetupLogs, by which a worker obtains the set-up logs for blocks that the next generation gives
+// it.
 //
-// A connection has one request. The answer is the output of BlockStore::encode_logs in parts, and then an empty
-// message. A server without the logs closes the connection.
+// A connection has one request. The answer is the output of BlockStore::encode_logs in parts, and then an
+// empty message. A server without the logs closes the connection.
 #pragma once
 
 #include <atomic>
@@ -30,8 +31,8 @@ class SetupLogServer {
   std::shared_ptr<Handler> handler_;
 };
 
-// Returns the answers of upcoming.setup_log_addresses for the ascending `blocks`. Throws kUnavailable if a server
-// refuses or all are silent for `timeout`, and kAborted soon after `is_cancelled` is set.
+// Returns the answers of upcoming.setup_log_addresses for the ascending `blocks`. Throws kUnavailable if a
+// server refuses or all are silent for `timeout`, and kAborted soon after `is_cancelled` is set.
 std::vector<Bytes> fetch_setup_logs(Network& network, Runtime& runtime, const proto::Assignment& upcoming,
                                     const std::vector<BlockId>& blocks, Duration timeout,
                                     const std::atomic<bool>& is_cancelled);

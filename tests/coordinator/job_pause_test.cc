@@ -37,8 +37,7 @@ class JobPauseTest : public RunningJobTest {
 
   void pause_for_move() {
     start_workers({"c"});
-    begin_move(state_, get_job(),
-               {.has_slow_link = true, .workers = {"a", "c"}, .layout = get_job().record.layout()});
+    begin_change({"a", "c"}, /*has_slow_link=*/true);
     advance_seconds(1);
   }
 
@@ -180,7 +179,7 @@ TEST_F(JobPauseTest, CancellationWaitsUntilASynchronousJobWithoutASpareShrinks) 
   request_cancellation();
   lose_worker("b");
   advance_seconds(35);
-  EXPECT_TRUE(get_job().generation.move);
+  EXPECT_TRUE(get_job().generation.change);
   advance_seconds(60);
   EXPECT_FALSE(is_job_unfinished(get_job()));
 }

@@ -93,10 +93,10 @@ TEST_F(SingleLinkTest, SlowNetworkCostsTwoMoves) {
 TEST_F(SingleLinkTest, SpareThatIsGoneAtTheDecisionDoesNotShrinkTheJob) {
   start_workers({"c"});
   train_job({"b"}, /*run_queue_seconds=*/0, /*second_count=*/11);
-  ASSERT_FALSE(get_job().generation.move);
+  ASSERT_FALSE(get_job().generation.change);
   submit_job(1, {}, "other");
   train_job({"b"}, /*run_queue_seconds=*/0, /*second_count=*/1);
-  EXPECT_FALSE(get_job().generation.move);
+  EXPECT_FALSE(get_job().generation.change);
 }
 
 TEST_F(SingleLinkTest, SpareWithAnotherInstructionSetIsNotTried) {
@@ -115,7 +115,7 @@ TEST_F(SingleLinkTest, BusyHostMovesNothing) {
 TEST_F(SingleLinkTest, JobWithoutASpareKeepsItsPartitionMap) {
   train_job({"b"});
   EXPECT_EQ(get_job().record.generation(), 1);
-  EXPECT_FALSE(get_job().generation.move);
+  EXPECT_FALSE(get_job().generation.change);
 }
 
 }  // namespace

@@ -46,8 +46,8 @@ class SetupLogTest : public testing::TestWithParam<uint32_t> {
   void build_all_blocks(uint32_t partition_count, int64_t max_log_bytes = INT64_MAX) {
     run_blocks(GetParam(), partition_count, [&](BlockCollective& collective) {
       const BlockId block = collective.get_block();
-      logs_[block] = SetupLog::record_setup(collective, max_log_bytes,
-                                            [&](BlockCollective& view) { results_[block] = run_setup(view); });
+      logs_[block] = SetupLog::record_setup(
+          collective, max_log_bytes, [&](BlockCollective& view) { results_[block] = run_setup(view); });
     });
   }
 
@@ -67,8 +67,9 @@ class SetupLogTest : public testing::TestWithParam<uint32_t> {
         router.run_blocks([&](size_t index) { body(router.get_collective(index)); });
       }
       // A surplus message of the set-up would be received here.
-      EXPECT_THAT(exchange_with_all(transport, std::vector<Bytes>(builder_count + 1, "step"), TrafficClass::kSetup),
-                  testing::Each("step"));
+      EXPECT_THAT(
+          exchange_with_all(transport, std::vector<Bytes>(builder_count + 1, "step"), TrafficClass::kSetup),
+          testing::Each("step"));
     });
   }
 
@@ -87,9 +88,9 @@ class SetupLogTest : public testing::TestWithParam<uint32_t> {
     run_blocks(blocks.size(), builder_count, [&](BlockCollective& builders) {
       const std::vector<Bytes>& own_payloads = payloads[builders.get_block()];
       const BlockId block = blocks[builders.get_block()];
-      logs_[block] = calls.repeat_setup(builders, blocks,
-                                        std::vector<ByteView>(own_payloads.begin(), own_payloads.end()), is_cancelled,
-                                        [&](BlockCollective& view) { results_[block] = run_setup(view); });
+      logs_[block] = calls.repeat_setup(
+          builders, blocks, std::vector<ByteView>(own_payloads.begin(), own_payloads.end()), is_cancelled,
+          [&](BlockCollective& view) { results_[block] = run_setup(view); });
     });
   }
 
@@ -131,7 +132,8 @@ TEST_P(SetupLogTest, LogsAboveTheLimitAreDiscarded) {
 
 TEST_P(SetupLogTest, CancelledSetupEnds) {
   build_all_blocks(2);
-  EXPECT_THAT([&] { rebuild_blocks({1}, 1, /*is_cancelled=*/true); }, throws_error(ErrorCode::kAborted, "block 1"));
+  EXPECT_THAT([&] { rebuild_blocks({1}, 1, /*is_cancelled=*/true); },
+              throws_error(ErrorCode::kAborted, "block 1"));
 }
 
 }  // namespace

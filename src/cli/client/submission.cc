@@ -12,7 +12,6 @@
 #include "common/api_condition.h"
 #include "common/checksum.h"
 #include "dataset/byte_source.h"
-#include "dataset/partition/partition_map_json.h"
 #include "training/model_state.h"
 
 namespace halograph {
@@ -90,9 +89,8 @@ void upload_pieces(ApiClient& client, const std::string& upload_id, const std::f
 }
 
 std::string upload_checkpoint(ApiClient& client, const StoredCheckpoint& checkpoint) {
-  proto::Manifest manifest = checkpoint.manifest;
-  manifest.clear_replay_maps_json();
-  std::string upload_id = create_upload(client, "/v1/uploads?kind=checkpoint", manifest.SerializeAsString());
+  std::string upload_id =
+      create_upload(client, "/v1/uploads?kind=checkpoint", checkpoint.manifest.SerializeAsString());
   upload_pieces(client, upload_id, checkpoint.directory, get_restorable_pieces(checkpoint.manifest));
   return upload_id;
 }
@@ -179,12 +177,7 @@ nlohmann::json make_submission_body(ApiClient& client, const Submission& submiss
     body["requires_latest_dataset"] = !submission.accepts_outdated_dataset && !submission.replay;
   }
   if (submission.replay) {
-    body["partition_maps"] =
-        select_replay_maps(submission.replay->partition_maps, /*first_step=*/0, kMaxSubmittedMapCount);
-  } else if (submission.checkpoint) {
-    if (nlohmann::json maps = list_remaining_replay_maps(*submission.checkpoint); !maps.empty()) {
-      body["partition_maps"] = std::move(maps);
-    }
+    body["is_replay"] = true;
   }
   if (submission.checkpoint) {
     require_valid_continuation(*submission.checkpoint, submission.config);

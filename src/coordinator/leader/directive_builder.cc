@@ -10,9 +10,8 @@
 #include "coordinator/leader/data_availability.h"
 #include "coordinator/leader/download_leases.h"
 #include "coordinator/leader/job_lifecycle.h"
-#include "coordinator/leader/job_moves.h"
-#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/member_capacity.h"
+#include "coordinator/leader/membership_change.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/network_cut.h"
 #include "coordinator/leader/recovery_cost.h"
@@ -36,8 +35,6 @@ proto::Assignment make_assignment(const ClusterState& state, const Job& job, Gen
   assignment.set_job_id(job.record.job_id());
   assignment.set_generation(generation);
   assignment.set_partition(partition);
-  assignment.set_stop_step(get_replay_stop_step(job));
-  assignment.set_replay_end_step(get_replay_end_step(job));
   assignment.set_config_json(job.record.config_json());
   assignment.set_recomputes_activations(job.record.layout().recomputes_activations());
   assignment.set_has_diverged_states(job.record.has_diverged_states());
@@ -154,6 +151,7 @@ void add_run(const ClusterState& state, const Job& job, const Worker& worker, pr
   directive.set_checkpoint_cost_seconds(job.checkpoint_cost_seconds);
   directive.set_faults_per_second(estimate_fault_rate(state, job));
   directive.set_pause_at_checkpoint(is_job_pausing(job));
+  directive.set_awaits_handover(job.generation.awaits_handover && worker.is_shutting_down);
   directive.set_is_member_shutting_down(
       state.is_shutdown_checkpoint_pending &&
       std::ranges::any_of(job.record.members(), [&](const proto::JobMember& member) {
@@ -183,7 +181,6 @@ void add_run(const ClusterState& state, const Job& job, const Worker& worker, pr
     }
   }
   assignment.set_thread_count(job.record.members(static_cast<int>(partition)).thread_count());
-  assignment.set_replay_maps_json(job.generation.replay_maps_json);
   if (job.manifest) {
     add_restore_manifest(state, job, assignment);
   }
@@ -200,7 +197,7 @@ proto::Assignment make_upcoming_assignment(const ClusterState& state, const Job&
       worker.partition ? job.record.members(static_cast<int>(*worker.partition)).thread_count()
                        : choose_member_thread_count(job, compute_core_shares(state).at(worker.info.name())));
   for (int index = 0; index < job.record.members_size(); ++index) {
-    if (job.generation.move || std::cmp_not_equal(index, partition)) {
+    if (job.generation.change || std::cmp_not_equal(index, partition)) {
       assignment.add_setup_log_addresses(job.record.members(index).member().address());
     }
   }
@@ -209,11 +206,11 @@ proto::Assignment make_upcoming_assignment(const ClusterState& state, const Job&
 
 void add_upcoming_assignment(const ClusterState& state, const Job& job, const Worker& worker,
                              proto::Directive& directive) {
-  const Move& move = *job.generation.move;
-  const auto entry = std::ranges::find(move.workers, worker.info.name());
-  if (entry != move.workers.end() && needs_move_preparation(job, worker)) {
+  const MembershipChange& change = *job.generation.change;
+  const auto entry = std::ranges::find(change.workers, worker.info.name());
+  if (entry != change.workers.end() && needs_preparation(job, worker)) {
     *directive.mutable_upcoming_assignment() =
-        make_upcoming_assignment(state, job, worker, entry - move.workers.begin(), move.layout);
+        make_upcoming_assignment(state, job, worker, entry - change.workers.begin(), change.layout);
   }
 }
 
@@ -389,7 +386,7 @@ proto::Directive build_directive(const ClusterState& state, const Worker& worker
     if (worker.partition) {
       add_run(state, job, worker, directive);
     }
-    if (job.generation.move) {
+    if (job.generation.change) {
       add_upcoming_assignment(state, job, worker, directive);
     }
   } else if (const std::string& job_id = worker.prefetched_partition.first;
