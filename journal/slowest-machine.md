@@ -100,15 +100,17 @@ It was not built. [Its replay](block-moves.md#stealing-within-a-step) had assume
 
 ## On 64 machines
 
-The main job ran on 64 one-core Zen 5 machines at 400 Mbit/s, with summed hubs and the warm-up, and without the later kernels. Each job ran once, in this order. Their accuracies are their own.
+The main job ran on 64 one-core Zen 5 machines at 400 Mbit/s, with summed hubs and the warm-up, and without the later kernels. The first two rows alternated. Each row's jobs had one digest, and reported 95.6%; no independent pass checked them. The hubs and the warm-up were not timed by themselves.
 
-| Job | `job_seconds` | Median step, ms | Bytes: passes, all | Accuracy |
-|---|---|---|---|---|
-| With moves before any step | 92.1 | 153 | 18.6, 28.2 GB | 95.60% |
-| **As adopted** | 84.5 | 147 | 18.6, 26.4 GB | 95.60% |
-| With gateways for slow workers | 95.8 | 187 | 20.2, 28.3 GB | 95.61% |
+| Job | `job_seconds` | Median step, ms | Bytes, GB |
+|---|---|---|---|
+| With moves before any step | 92, 87, 80 | 153, 142, 141 | 28 |
+| **As adopted** | 85, 79, 76, 73 | 147, 156, 128, 127 | 26, but 17 in the second, whose route must have been direct |
+| The same with gateways for slow workers | 96 | 187 | 28 |
+| As adopted, without the cap of the links | 65 | 112 | 27 |
+| Release 0.4.1 | 103, 94, 113 | 202, 176, 178 | 48 |
 
-Release 0.4.1 took 103 s there. The job of 1,200 steps also changed its route every three steps:
+The job of 1,200 steps also changed its route every three steps:
 
 | Route, 370 steps each | Mean step, ms | Median | Stalled steps | Mean of the others |
 |---|---|---|---|---|
@@ -120,11 +122,20 @@ So the replay predicted the ordinary steps, and **missed the stalls, which rever
 
 ### Stalls
 
-In 15% of the steps, 200 to 300 ms pass in which no worker is busy. That is 35 ms of the mean step.
+In 11 to 17% of the relayed steps, 200 to 300 ms pass in which no worker is busy. That is up to 35 ms of the mean step, and such stalls also make up about half of the evaluations' time. The job that sent its 6 KB payloads directly had them in 1% of its steps.
+
+| Guess | Finding |
+|---|---|
+| A host stops an idle machine | No. All workers together had 25 stops of over 120 ms in 1,200 steps |
+| A closed window with packets of 60,000 bytes | Not reproduced on one host, and one worker counted only 87 in several jobs |
+| The cap drops packets | It does, but 9% of the steps stalled without it, while a worker had 18 retransmissions, all spurious |
+| The machines' tunnel loses packets | Likely. It is TCP itself, with a timeout of 204 ms, and each of its links had a few retransmissions |
+
+With a minimum timeout of 12 ms and acknowledgments within 5 ms, 6 to 7% of 580 steps stalled, probably because a retransmission reveals the loss to the tunnel. That job switched its sockets' options every 3 s, **which spoiled its other variants:** their timeout stayed short after the minimum had been raised, so delayed acknowledgments caused 860 retransmissions per step.
 
 ## Outside the steps
 
-Nothing was gained there. An evaluation is 72 ms of CPU time on Zen 5, and 1.25 MB of fp32 rows cost about 35 ms more, so the slowest machine's own work is most of its 270 ms.
+Nothing was gained there: those jobs spent 7 to 9 s outside their steps, against a target of 6. An evaluation is 72 ms of CPU time on Zen 5, and 1.25 MB of fp32 rows cost about 35 ms more, so the slowest machine's own work is most of its 270 ms.
 
 | Option | Estimate for the main job | Why not |
 |---|---|---|
