@@ -131,7 +131,7 @@ In 11 to 17% of the relayed steps, 200 to 300 ms pass in which no worker is busy
 | The cap drops packets | It does, but 9% of the steps stalled without it, while a worker had 18 retransmissions, all spurious |
 | The machines' tunnel loses packets | Likely. It is TCP itself, with a timeout of 204 ms, and each of its links had a few retransmissions |
 
-With a minimum timeout of 12 ms and acknowledgments within 5 ms, 6 to 7% of 580 steps stalled, probably because a retransmission reveals the loss to the tunnel. That job switched its sockets' options every 3 s, **which spoiled its other variants:** their timeout stayed short after the minimum had been raised, so delayed acknowledgments caused 860 retransmissions per step.
+With a minimum timeout of 12 ms and acknowledgments within 5 ms, 6 to 7% of 580 steps stalled, probably because a retransmission reveals the loss to the tunnel. That job switched its sockets' options every 3 s, **which spoiled its other variants:** their timeout stayed short after the minimum had been raised, so delayed acknowledgments caused 860 retransmissions per step. One pair of whole jobs, with 20 and 10 ms against the present 60 and 40, then took 85.8 and 86.9 s. That shows no gain, so the timers stay, **and the stalls remain.** Not tried: resending an unacknowledged message through another worker, and a route chosen by the mean time of real steps.
 
 ## Outside the steps
 
