@@ -111,7 +111,6 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [blocks](blocks.md) | A worker runs its blocks as fibers in lockstep, and sums over blocks are binned integers. | Current |
 | [batches](batches.md) | Each step of a job with batches runs the ordinary pass on its receptive field, and a batch has short runs from many strata. | Current |
 | [block-moves](block-moves.md) | A worker builds a block from the other blocks' set-up logs, and blocks move at keyframes. Stealing was not built. | Current |
-| [membership-changes](membership-changes.md) | Every job keeps its blocks on other workers, which build them from the set-up logs while it trains. | Current |
 | [output-rounds](output-rounds.md) | The participants of a training node each compute its loss's gradient, which saves a round. | Current |
 | [move-policy](move-policy.md) | Workers estimate each other's slowdown since its last change, and move blocks only where the gain exceeds the noise. | Current |
 | [slowest-machine](slowest-machine.md) | Hubs are summed in the relays, and slow workers relay nothing. Hiding the round and moves before any step gain too little. | Current |
@@ -142,8 +141,8 @@ The entries, and the independent tests, reviews and outside checks that they cit
 |---|---|---|
 | [exclusion](exclusion.md) | A live but faulty worker is excluded like a dead one, with one backoff for every cause. | Current |
 | [candidate-probes](candidate-probes.md) | Idle workers probe datasets and links before a job needs them. | Current |
-| [wait-limit](wait-limit.md) | A job waits for a worker until the wait has cost as much as the alternative. | Current, except for shrinking; see [membership-changes](membership-changes.md) |
-| [stragglers](stragglers.md) | Work moves only after a slowdown has lasted for a window that depends on its evidence. | **Superseded** by [membership-changes](membership-changes.md), except for naming a straggler |
+| [wait-limit](wait-limit.md) | A job waits for a worker until the wait has cost as much as the alternative. | Current |
+| [stragglers](stragglers.md) | Work moves only after a slowdown has lasted for a window that depends on its evidence. | Current, except for its rules for the quorum; see [quorum-removal](quorum-removal.md) |
 | [worker-recovery-and-memory](worker-recovery-and-memory.md) | A recovery reads shards again instead of keeping the graph, and survivors keep their trainers. | Current |
 | [cgroup-limits](cgroup-limits.md) | Admission counts memory in one pool per cgroup that sets the lowest limit. | Current |
 | [fair-shares](fair-shares.md) | Priorities, time slices and decaying usage order the queue, and preemption loses no step. | Current |

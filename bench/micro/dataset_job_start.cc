@@ -24,6 +24,12 @@ void time_job_start(const std::string& location, uint32_t worker_count) {
   const auto dataset = run_timed("open", [&] { return open_dataset(location); });
   const PartitionMap map = run_timed("map", [&] { return compute_partition_map(*dataset, worker_count); });
   run_timed("sizes", [&] { return estimate_partition_sizes(*dataset, map); });
+  std::vector<PartitionTarget> targets;
+  targets.reserve(worker_count);
+  for (uint32_t partition = 0; partition < worker_count; ++partition) {
+    targets.push_back({partition, partition == 0 ? 1.0 / 3 : 1});
+  }
+  run_timed("rebalance", [&] { return rebalance_partition_map(*dataset, map, targets); });
   ThreadPool pool(1);
   const ShardData data =
       run_timed("read", [&] { return dataset->read_shards(get_partition_shards(map, 0), pool); });

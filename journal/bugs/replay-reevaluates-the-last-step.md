@@ -14,4 +14,4 @@
 | The replay keeps its scheduled evaluation whenever the map changes | A job that knew its last step has the final one there, and the ROC AUC differs without a new map |
 | The history records which evaluation its last line has | That is the fix. It changes the model state, the export, the replay's upload and the trainer, for metrics that the summary has right |
 
-**Test,** expected to fail: `test_replay_keeps_the_scheduled_evaluation_of_a_last_step`. A job whose result has another map can no longer be replayed, so only the ROC AUC remains.
+**Test,** expected to fail: `test_replay_keeps_the_scheduled_evaluation_before_a_last_map`.

@@ -1,11 +1,10 @@
-// Work beside the training threads.
+// Work that should use the time in which the training threads wait.
 #pragma once
 
 namespace halograph {
 
 // From now on, the calling thread runs the loops of every ThreadPool by itself, so it may share a pool with
-// another thread. With `has_low_priority`, it and the threads that it starts get about a tenth of a busy
-// core.
-void make_background_thread(bool has_low_priority = true);
+// another thread. It and the threads that it starts get about a tenth of a busy core.
+void make_background_thread();
 
 }  // namespace halograph

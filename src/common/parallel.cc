@@ -24,11 +24,11 @@ thread_local bool is_background_thread = false;
 
 }  // namespace
 
-void make_background_thread(bool has_low_priority) {
+void make_background_thread() {
   constexpr int kNiceIncrement = 10;
   is_background_thread = true;
   // On Linux it affects one thread. Without it, the work only competes on equal terms.
-  std::ignore = ::nice(has_low_priority ? kNiceIncrement : 0);
+  std::ignore = ::nice(kNiceIncrement);
 }
 
 struct ThreadPool::Arena : tbb::task_arena {

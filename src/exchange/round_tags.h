@@ -11,7 +11,6 @@ constexpr uint8_t kFreshRowsTag = 1;
 constexpr uint8_t kStaleEmbeddingsTag = 2;
 constexpr uint8_t kStaleGradientsTag = 3;
 constexpr uint8_t kCacheStateTag = 4;
-constexpr uint8_t kRepeatedSetupTag = 29;
 constexpr uint8_t kSetupLogsTag = 30;
 
 }  // namespace halograph

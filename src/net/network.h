@@ -14,7 +14,7 @@ namespace halograph {
 
 // What a connection is for. All services of a process share one listening port. kProbe only tests whether a
 // process listens: the connection closes without a handshake, and its CloseReason is the result.
-enum class Service : uint8_t { kControl, kReplica, kMesh, kProbe, kSetupLogs };
+enum class Service : uint8_t { kControl, kReplica, kMesh, kProbe };
 
 enum class ConnectionPhase : uint8_t {
   kConnecting,      // The peer's host has not answered yet.

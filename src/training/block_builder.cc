@@ -5,47 +5,66 @@
 
 namespace halograph {
 
-BlockBuilder::BlockBuilder(Runtime& runtime, const BlockStore& store, std::vector<BlockId> blocks,
-                           ReadInputs read_inputs, std::function<void()> notify_end)
-    : blocks_(std::move(blocks)) {
-  auto build_blocks = [this, &store, read_inputs = std::move(read_inputs),
-                       notify_end = std::move(notify_end)] {
-    try {
-      BlockInputs inputs = read_inputs(is_cancelled_);
-      state_ = State::kBuilding;
-      built_blocks_ =
-          store.build_blocks_alone(blocks_, std::move(inputs.shards), inputs.log_messages, is_cancelled_);
-      for (const auto& [block, loaded] : built_blocks_) {
-        if (!is_cancelled_) {
-          loaded.block->warm_up_training();
-        }
-      }
-      state_ = State::kFinished;
-    } catch (const std::exception& error) {
-      report_failure(error);
+Bytes encode_setup_payloads(const BlockStore& store, std::span<const BlockId> senders,
+                            std::span<const BlockId> receivers) {
+  Bytes message;
+  Bytes payloads;
+  for (const BlockId receiver : receivers) {
+    for (const BlockId sender : senders) {
+      payloads.clear();
+      store.get_blocks().at(sender).log.value().append_payloads(receiver, payloads);
+      ByteWriter(message).write_sized(payloads);
     }
-    notify_end();
+  }
+  return message;
+}
+
+BlockBuilder::BlockBuilder(const BlockSource& source, const BlockStore& store, std::vector<BlockId> blocks,
+                           std::vector<Bytes> messages, std::vector<PartitionId> block_partitions)
+    : blocks_(std::move(blocks)),
+      messages_(std::move(messages)),
+      block_partitions_(std::move(block_partitions)) {
+  const auto report_failure = [this](const std::exception& error) {
+    if (!is_cancelled_) {
+      spdlog::warn("cannot take over blocks {}: {}", fmt::join(blocks_, ", "), error.what());
+    }
+    built_blocks_.clear();
+    state_ = State::kFailed;
   };
   try {
-    thread_ = runtime.start_thread("blocks", std::move(build_blocks));
+    thread_ = source.runtime.start_thread("blocks", [this, &source, &store, report_failure] {
+      try {
+        build_blocks(source, store);
+        state_ = State::kFinished;
+      } catch (const std::exception& error) {
+        report_failure(error);
+      }
+    });
   } catch (const std::exception& error) {
     report_failure(error);
   }
 }
 
-LoadedBlocks BlockBuilder::take_blocks() {
-  if (state_ == State::kReading) {
-    is_cancelled_ = true;
+void BlockBuilder::build_blocks(const BlockSource& source, const BlockStore& store) {
+  const std::vector<Bytes> messages = std::move(messages_);
+  std::vector<ShardData> shards = source.read_blocks(blocks_, is_cancelled_);
+  std::vector<ByteReader> readers;
+  readers.reserve(messages.size());
+  for (const Bytes& message : messages) {
+    readers.emplace_back(message, "message of set-up logs");
   }
-  thread_.reset();
-  return std::move(built_blocks_);
-}
-
-void BlockBuilder::report_failure(const std::exception& error) {
-  if (!is_cancelled_) {
-    spdlog::warn("cannot take over blocks {}: {}", fmt::join(blocks_, ", "), error.what());
+  for (size_t index = 0; index < blocks_.size(); ++index) {
+    std::vector<ByteView> payloads;
+    payloads.reserve(block_partitions_.size());
+    for (const PartitionId partition : block_partitions_) {
+      payloads.push_back(readers[partition].read_sized());
+    }
+    built_blocks_[blocks_[index]] =
+        store.build_block_alone(blocks_[index], std::move(shards.at(index)), payloads, is_cancelled_);
+    if (!is_cancelled_) {
+      built_blocks_[blocks_[index]].block->warm_up_training();
+    }
   }
-  state_ = State::kFailed;
 }
 
 }  // namespace halograph

@@ -1,9 +1,11 @@
-// Loads further blocks of a worker on a thread of its own, while the job trains.
+// Loads further blocks of a worker on a thread of its own, while that worker trains.
 #pragma once
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "common/runtime.h"
@@ -11,38 +13,42 @@
 
 namespace halograph {
 
-// The arguments of BlockStore::build_blocks_alone.
-struct BlockInputs {
-  std::vector<ShardData> shards;
-  std::vector<Bytes> log_messages;
+struct BlockSource {
+  Runtime& runtime;
+  // Returns the shards of each block. It runs on that thread, and should throw soon after `is_cancelled`.
+  std::function<std::vector<ShardData>(const std::vector<BlockId>& blocks,
+                                       const std::atomic<bool>& is_cancelled)>
+      read_blocks;
 };
+
+// What the logs of the ascending `senders` in `store` have for each of `receivers`. It is not empty.
+Bytes encode_setup_payloads(const BlockStore& store, std::span<const BlockId> senders,
+                            std::span<const BlockId> receivers);
 
 class BlockBuilder {
  public:
-  enum class State : uint8_t { kReading, kBuilding, kFinished, kFailed };
+  enum class State : uint8_t { kBuilding, kFinished, kFailed };
 
-  // It should throw soon after `is_cancelled` is set.
-  using ReadInputs = std::function<BlockInputs(const std::atomic<bool>& is_cancelled)>;
-
-  // Both functions run on the builder's thread, the second after the last change of the state. `store` must
-  // outlive the builder.
-  BlockBuilder(
-      Runtime& runtime, const BlockStore& store, std::vector<BlockId> blocks, ReadInputs read_inputs,
-      std::function<void()> notify_end = [] {});
+  // `messages` has, by partition, encode_setup_payloads of its blocks in `block_partitions` for `blocks`.
+  // `source` and `store` must outlive the builder.
+  BlockBuilder(const BlockSource& source, const BlockStore& store, std::vector<BlockId> blocks,
+               std::vector<Bytes> messages, std::vector<PartitionId> block_partitions);
   // Cancels the thread, and waits for it.
   ~BlockBuilder() { is_cancelled_ = true; }
 
   State get_state() const { return state_; }
-  // Waits for the thread, after cancelling it in kReading. After a failure, which is logged, there are none.
-  LoadedBlocks take_blocks();
+  // Not while it is building. After a failure, which is logged, there are none.
+  std::map<BlockId, LoadedBlock> take_blocks() { return std::move(built_blocks_); }
 
  private:
-  void report_failure(const std::exception& error);
+  void build_blocks(const BlockSource& source, const BlockStore& store);
 
   const std::vector<BlockId> blocks_;
-  LoadedBlocks built_blocks_;
+  std::vector<Bytes> messages_;
+  const std::vector<PartitionId> block_partitions_;
+  std::map<BlockId, LoadedBlock> built_blocks_;
   std::atomic<bool> is_cancelled_ = false;
-  std::atomic<State> state_ = State::kReading;
+  std::atomic<State> state_ = State::kBuilding;
   std::unique_ptr<Thread> thread_;
 };
 

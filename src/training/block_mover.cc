@@ -35,6 +35,13 @@ bool contains_block(std::span<const BlockId> blocks, BlockId block) {
   return std::ranges::find(blocks, block) != blocks.end();
 }
 
+std::vector<PartitionId> list_other_partitions(const Transport& transport) {
+  std::vector<PartitionId> partitions(transport.get_partition_count());
+  std::iota(partitions.begin(), partitions.end(), 0);
+  std::erase(partitions, transport.get_partition());
+  return partitions;
+}
+
 // Offers each block to a random partition, and leaves each partition a block.
 std::vector<PartitionId> draw_placement(std::vector<PartitionId> placement, uint32_t partition_count,
                                         uint64_t seed, const LoadedBlockPredicate& can_run) {
@@ -103,7 +110,8 @@ BlockMover::BlockMover(BlockMoverContext context, std::vector<double> block_load
       policy_(block_loads_, context_.max_block_counts),
       workers_(std::move(workers)),
       timed_placement_(get_placement()),
-      log_exchange_(make_log_exchange(context_.transport)) {}
+      log_exchange_(context_.transport, list_other_partitions(context_.transport),
+                    plan_route(workers_.size(), get_setup_round_size(workers_.size()))) {}
 
 const std::vector<PartitionId>& BlockMover::get_placement() const {
   return context_.trainer.get_blocks().get_block_partitions();
@@ -165,7 +173,7 @@ void BlockMover::apply_step_values() {
     Worker& worker = workers_[partition];
     if (!worker.incoming_blocks.empty()) {
       if (const auto state = static_cast<BlockBuilder::State>(fields[kBuilderState]);
-          state >= BlockBuilder::State::kFinished) {
+          state != BlockBuilder::State::kBuilding) {
         finish_load(partition, state == BlockBuilder::State::kFinished);
       }
     } else if (worker.retry_step == get_step()) {
@@ -188,12 +196,11 @@ void BlockMover::finish_load(PartitionId partition, bool has_succeeded) {
     policy_.set_max_block_count(partition, std::ranges::count(get_placement(), partition));
   }
   if (partition == partition_) {
-    LoadedBlocks loaded_blocks = std::exchange(builder_, nullptr)->take_blocks();
-    for (const auto& [block, loaded] : loaded_blocks) {
+    for (auto& [block, loaded] : std::exchange(builder_, nullptr)->take_blocks()) {
+      context_.store.add_block(block, std::move(loaded));
       unused_blocks_.push_back(block);
       ++counts_.loaded_block_count;
     }
-    context_.store.add_blocks(std::move(loaded_blocks));
   }
 }
 
@@ -277,11 +284,12 @@ void BlockMover::encode_logs(PartitionId target) {
   const bool is_paced =
       context_.random_seed != 0 ? get_step() % 2 == 0 : workers_.size() > kMaxUnpacedWorkerCount;
   worker.unsent_round_count = is_paced ? kPacedRoundCount : 1;
-  Bytes logs =
-      context_.store.encode_logs(context_.trainer.get_blocks().get_block_ids(), worker.incoming_blocks);
+  Bytes logs = encode_setup_payloads(context_.store, context_.trainer.get_blocks().get_block_ids(),
+                                     worker.incoming_blocks);
   if (target == partition_) {
     received_logs_.assign(workers_.size(), {});
     received_logs_[partition_] = std::move(logs);
+    log_senders_ = get_placement();
   } else {
     worker.unsent_logs = std::move(logs);
   }
@@ -320,13 +328,8 @@ void BlockMover::receive_logs() {
                                                                 messages[index].size() - 1);
   }
   if (const Worker& worker = workers_[partition_]; worker.unsent_round_count == 0) {
-    const auto logs = std::make_shared<std::vector<Bytes>>(std::exchange(received_logs_, {}));
-    builder_ = std::make_unique<BlockBuilder>(context_.source.runtime, context_.store, worker.incoming_blocks,
-                                              [&source = context_.source, blocks = worker.incoming_blocks,
-                                               logs](const std::atomic<bool>& is_cancelled) {
-                                                return BlockInputs{source.read_blocks(blocks, is_cancelled),
-                                                                   std::move(*logs)};
-                                              });
+    builder_ = std::make_unique<BlockBuilder>(context_.source, context_.store, worker.incoming_blocks,
+                                              std::exchange(received_logs_, {}), std::move(log_senders_));
   }
 }
 

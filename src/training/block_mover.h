@@ -16,14 +16,6 @@
 
 namespace halograph {
 
-struct BlockSource {
-  Runtime& runtime;
-  // Returns the shards of each block, as a BlockBuilder::ReadInputs would.
-  std::function<std::vector<ShardData>(const std::vector<BlockId>& blocks,
-                                       const std::atomic<bool>& is_cancelled)>
-      read_blocks;
-};
-
 // The references must outlive the mover.
 struct BlockMoverContext {
   const JobConfig& config;
@@ -61,7 +53,7 @@ class BlockMover {
   };
   Counts take_counts() { return std::exchange(counts_, {}); }
 
-  bool is_building() const { return builder_ && builder_->get_state() < BlockBuilder::State::kFinished; }
+  bool is_building() const { return builder_ && builder_->get_state() == BlockBuilder::State::kBuilding; }
 
  private:
   // All workers know the same of each, except for `unsent_logs`.
@@ -110,8 +102,9 @@ class BlockMover {
 
   AllToAll log_exchange_;
   bool has_unfinished_round_ = false;
-  // While this worker receives logs: their parts so far, by sender.
+  // While this worker receives logs: their parts so far by sender, and the sender of each block's.
   std::vector<Bytes> received_logs_;
+  std::vector<PartitionId> log_senders_;
   std::unique_ptr<BlockBuilder> builder_;
   Counts counts_;
 };

@@ -5,11 +5,9 @@
 #include <atomic>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
-#include "collective/all_to_all.h"
 #include "training/graph_block.h"
 #include "training/setup_log.h"
 
@@ -22,14 +20,9 @@ struct LoadedBlock {
   // Of its nodes, or of its pairs if the dataset has any.
   uint64_t row_count = 0;
   uint64_t training_count = 0;
-  double cut_edge_share = 0;  // of the whole graph, or 0 unless the job needs it
 };
-using LoadedBlocks = std::map<BlockId, LoadedBlock>;
 
-// The exchange of the output of BlockStore::encode_logs between all partitions. It does not communicate.
-AllToAll make_log_exchange(Transport& transport);
-
-// Not thread-safe, except for encode_logs and build_blocks_alone.
+// Not thread-safe, except for build_block_alone.
 class BlockStore {
  public:
   // The limit is that of one block's log, by default get_max_setup_log_bytes.
@@ -43,39 +36,28 @@ class BlockStore {
   // Those of `blocks` that are not loaded.
   std::vector<BlockId> list_missing_blocks(std::span<const BlockId> blocks) const;
 
-  // Precedes the building of blocks, and ignores later calls. `pool` must outlive the store.
-  void set_inputs(const ModelSpec& spec, const DatasetInfo& dataset, const PartitionMap& map,
-                  ThreadPool& pool);
-
   // A collective call. `missing_shards` has the shards of list_missing_blocks(get_partition_blocks(...)).
-  // Unless all blocks are missing, the logs travel in one round, and only partitions that build wait.
-  void build_missing_blocks(std::span<const PartitionId> block_partitions,
-                            std::vector<ShardData> missing_shards, Transport& transport);
+  // Every call has the same `spec`, `dataset`, `pool` and block map. `pool` must outlive the store.
+  void build_missing_blocks(const ModelSpec& spec, const DatasetInfo& dataset, const PartitionMap& map,
+                            std::vector<ShardData> missing_shards, Transport& transport, ThreadPool& pool);
 
-  // What the logs of the loaded `senders`, or of all loaded blocks, have for the ascending `receivers`. With
-  // `includes_calls`, also what a store without blocks lacks. The result is not empty. Requires has_logs().
-  Bytes encode_logs(std::optional<std::span<const BlockId>> senders, std::span<const BlockId> receivers,
-                    bool includes_calls = false) const;
+  // Another thread may call it while the loaded blocks run. The arguments are as in
+  // SetupLog::record_setup_alone. Requires has_logs() on every partition.
+  LoadedBlock build_block_alone(BlockId block, ShardData shards, std::span<const ByteView> payloads,
+                                const std::atomic<bool>& is_cancelled) const;
 
-  // Builds the ascending `blocks` without communication, also on another thread while the loaded blocks run.
-  // `messages` are results of encode_logs for them. Throws kUnavailable unless those cover all other blocks.
-  LoadedBlocks build_blocks_alone(std::span<const BlockId> blocks, std::vector<ShardData> shards,
-                                  std::span<const Bytes> messages,
-                                  const std::atomic<bool>& is_cancelled) const;
-
-  void add_blocks(LoadedBlocks blocks);
-  void remove_block(BlockId block);
+  void add_block(BlockId block, LoadedBlock loaded) { blocks_.emplace(block, std::move(loaded)); }
+  void remove_block(BlockId block) { blocks_.erase(block); }
   // Removes blocks other than `needed_blocks`, until it has at most `max_block_count` with all of those.
   void remove_surplus_blocks(std::span<const BlockId> needed_blocks, size_t max_block_count);
 
-  uint32_t get_block_count() const { return inputs_.value().block_map.partition_count; }  // of the job
-  const LoadedBlocks& get_blocks() const { return blocks_; }
+  const std::map<BlockId, LoadedBlock>& get_blocks() const { return blocks_; }
   // Whether every block has its log, and if so their signature. Otherwise it is 0.
   bool has_logs() const;
-  uint32_t get_log_signature() const;
+  uint32_t get_log_signature() const { return has_logs() ? common_log_.compute_signature() : 0; }
 
   // The whole graph's measure_cut_edge_share, or 0 unless the job needs it.
-  double get_cut_edge_share() const { return blocks_.begin()->second.cut_edge_share; }
+  double get_cut_edge_share() const { return cut_edge_share_; }
 
   // As in RunReport, of the loaded `blocks`.
   float compute_training_density(std::span<const BlockId> blocks) const;
@@ -89,25 +71,15 @@ class BlockStore {
     ThreadPool& pool;
   };
 
-  Bytes serialize_calls() const;
-  // Fills all of `loaded` but its log.
-  void build_block(ShardData shards, BlockCollective& collective, LoadedBlock& loaded) const;
-  LoadedBlocks build_all_blocks(std::span<const PartitionId> block_partitions, std::vector<ShardData> shards,
-                                Transport& transport) const;
-  // Returns the messages for this partition's missing blocks.
-  std::vector<Bytes> exchange_logs(std::span<const PartitionId> block_partitions, Transport& transport) const;
-  // A collective call of `builders`, whose partition block_builders[i] builds missing_blocks[i].
-  LoadedBlocks rebuild_blocks(Transport& builders, std::span<const BlockId> missing_blocks,
-                              std::vector<PartitionId> block_builders, std::vector<ShardData> shards,
-                              std::span<const Bytes> messages, const std::atomic<bool>& is_cancelled) const;
+  // Fills all of `loaded` but its log, and returns the cut edge share.
+  double build_block(ShardData shards, BlockCollective& collective, LoadedBlock& loaded) const;
 
   std::optional<int64_t> max_log_bytes_;
   std::optional<const Inputs> inputs_;
-  // The result of agree_on_missing_blocks: nothing if all are, and the partitions whose stores are empty.
-  std::optional<std::vector<BlockId>> missing_blocks_;
-  std::vector<bool> is_store_empty_;
-  mutable std::mutex mutex_;  // held by changes of blocks_, and by other threads that read it
-  LoadedBlocks blocks_;
+  std::vector<bool> is_missing_;  // by block, or empty if all are
+  SetupLog common_log_;
+  double cut_edge_share_ = 0;
+  std::map<BlockId, LoadedBlock> blocks_;
 };
 
 }  // namespace halograph

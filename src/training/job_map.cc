@@ -41,6 +41,11 @@ uint32_t choose_block_count(const JobConfig& config, size_t worker_count) {
   return std::max<size_t>(config.blocks, worker_count);
 }
 
+bool keeps_block_map(const JobConfig& config, const proto::PartitionMap& map, size_t worker_count) {
+  return std::cmp_less_equal(worker_count, config.blocks) &&
+         get_block_count(decode_partition_map(map)) == config.blocks;
+}
+
 void require_block_per_worker(const JobConfig& config, size_t worker_count) {
   if (config.blocks > 0 && std::cmp_less(config.blocks, worker_count)) {
     throw_error(ErrorCode::kInvalidArgument, "blocks is {}, expected auto or at least workers={}",
@@ -58,9 +63,8 @@ PartitionMap place_block_map(const Dataset& dataset, const JobConfig& config, co
 
 PartitionMap compute_job_map(const Dataset& dataset, const JobConfig& config, uint32_t worker_count,
                              const proto::PartitionMap& previous) {
-  const uint32_t block_count = get_block_count(decode_partition_map(previous));
   const bool keeps_blocks =
-      block_count == config.blocks && worker_count <= block_count &&
+      keeps_block_map(config, previous, worker_count) &&
       std::cmp_equal(previous.shard_partitions_size() + 1, dataset.get_info().shard_offsets.size());
   return place_block_map(dataset, config,
                          keeps_blocks

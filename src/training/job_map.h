@@ -17,6 +17,9 @@ bool is_same_block_map(const proto::PartitionMap& left, const proto::PartitionMa
 // With more workers than config.blocks, which is 0 by default, each worker has one block.
 uint32_t choose_block_count(const JobConfig& config, size_t worker_count);
 
+// Whether a job that moves from `map` to `worker_count` workers only places the same blocks anew.
+bool keeps_block_map(const JobConfig& config, const proto::PartitionMap& map, size_t worker_count);
+
 // Throws kInvalidArgument if config.blocks is set and below `worker_count`.
 void require_block_per_worker(const JobConfig& config, size_t worker_count);
 
@@ -28,9 +31,8 @@ std::vector<double> estimate_block_loads(const Dataset& dataset, const JobConfig
 PartitionMap place_block_map(const Dataset& dataset, const JobConfig& config, const PartitionMap& block_map,
                              uint32_t worker_count);
 
-// The map for equally fast workers. It has the blocks of `previous`, which may be empty or of another
-// dataset, if those are config.blocks and each worker gets one. Its block map is otherwise a function of the
-// dataset and the block count.
+// The map for equally fast workers. If keeps_block_map allows, it has the blocks of `previous`, which may be
+// empty or of another dataset. Its block map is otherwise a function of the dataset and the block count.
 PartitionMap compute_job_map(const Dataset& dataset, const JobConfig& config, uint32_t worker_count,
                              const proto::PartitionMap& previous = {});
 

@@ -29,6 +29,7 @@ ReplayVerifier::ReplayVerifier(ByteView replay_record) {
 
 bool ReplayVerifier::verify_step(proto::ModelState& state) {
   if (state.replay_record().empty()) {
+    state.clear_replay_maps_json();
     return false;
   }
   if (state.step() > step_count_) {
@@ -53,6 +54,7 @@ bool ReplayVerifier::verify_step(proto::ModelState& state) {
   if (state.step() < step_count_) {
     return false;
   }
+  // The maps stay until the next step or the result, which may need the last one.
   state.clear_replay_record();
   return true;
 }

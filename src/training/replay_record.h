@@ -20,6 +20,8 @@ class ReplayVerifier {
   // of successive calls ascend.
   bool verify_step(proto::ModelState& state);
 
+  bool has_record() const { return step_count_ > 0; }
+
  private:
   int64_t step_count_ = 0;
   // The part of the record that verify_step has read.

@@ -88,7 +88,7 @@ std::vector<ResourceEstimate> estimate_partition_resources(const ModelCosts& mod
                                                            std::span<const PartitionId> block_partitions,
                                                            const std::optional<GraphSample>& sample);
 
-// What a replay reserves in addition, if its model state has `state_bytes` with the record.
+// What a replay reserves in addition, if its model state has `state_bytes` with the record and the maps.
 uint64_t estimate_replay_record_bytes(const ModelCosts& model, uint64_t state_bytes);
 
 }  // namespace halograph

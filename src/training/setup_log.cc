@@ -4,12 +4,39 @@
 #include <array>
 #include <deque>
 #include <map>
-#include <numeric>
 
 #include "common/checksum.h"
-#include "exchange/round_tags.h"
 
 namespace halograph {
+namespace {
+
+// The block whose log supplies the results that all blocks share, or the block count if all are missing.
+BlockId find_first_loaded_block(const std::vector<bool>& is_missing) {
+  return std::ranges::find(is_missing, false) - is_missing.begin();
+}
+
+// A sole nonzero term is copied exactly, so every block receives the `results` of the first loaded one.
+void share_logged_results(BlockCollective& collective, const std::vector<bool>& is_missing,
+                          std::span<double> results) {
+  if (collective.get_block() != find_first_loaded_block(is_missing)) {
+    std::ranges::fill(results, 0);
+  }
+  collective.sum_over_blocks(results, TrafficClass::kSetup);
+}
+
+// `receivers` is empty if `payloads` is indexed by block.
+std::vector<Bytes> copy_needed_payloads(std::span<const Bytes> payloads, std::span<const BlockId> receivers,
+                                        const std::vector<bool>& is_missing) {
+  std::vector<Bytes> copies(payloads.size());
+  for (size_t index = 0; index < payloads.size(); ++index) {
+    if (is_missing[receivers.empty() ? index : receivers[index]]) {
+      copies[index] = payloads[index];
+    }
+  }
+  return copies;
+}
+
+}  // namespace
 
 // Treats a sparse round as one with empty payloads.
 class SetupLog::DenseCollective : public BlockCollective {
@@ -27,10 +54,14 @@ class SetupLog::DenseCollective : public BlockCollective {
   }
 };
 
-// Logs every call.
+// Logs every call, and sends only to the missing blocks.
 class SetupLog::Recorder final : public DenseCollective {
  public:
-  Recorder(BlockCollective& base, int64_t max_byte_count) : base_(base), remaining_bytes_(max_byte_count) {}
+  Recorder(BlockCollective& base, const std::vector<bool>& is_missing, int64_t max_byte_count)
+      : base_(base),
+        is_missing_(is_missing),
+        has_loaded_block_(find_first_loaded_block(is_missing) < is_missing.size()),
+        remaining_bytes_(max_byte_count) {}
 
   std::optional<SetupLog> take_log() {
     return remaining_bytes_ < 0 ? std::nullopt : std::optional(std::move(log_));
@@ -41,15 +72,20 @@ class SetupLog::Recorder final : public DenseCollective {
   std::span<const BlockId> get_neighbors() const override { return base_.get_neighbors(); }
 
   uint64_t connect_neighbors(std::span<const BlockId> neighbors, const RoundLoad& load) override {
-    const uint64_t round_count = base_.connect_neighbors(neighbors, load);
+    std::vector round_count = {static_cast<double>(base_.connect_neighbors(neighbors, load))};
+    // The logs may be of another placement, which needed another number of rounds.
+    if (has_loaded_block_) {
+      share_logged_results(base_, is_missing_, round_count);
+    }
     log_.calls_.push_back({.kind = Call::Kind::kConnect,
+                           .load = load,
                            .neighbors = {neighbors.begin(), neighbors.end()},
-                           .results = {static_cast<double>(round_count)}});
-    return round_count;
+                           .results = round_count});
+    return static_cast<uint64_t>(round_count.front());
   }
 
   void start_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic) override {
-    log_payloads({.kind = Call::Kind::kStartRound, .tag = tag}, payloads);
+    log_payloads({.kind = Call::Kind::kStartRound, .tag = tag}, payloads, get_neighbors());
     base_.start_round(tag, std::move(payloads), traffic);
   }
 
@@ -59,18 +95,22 @@ class SetupLog::Recorder final : public DenseCollective {
   }
 
   std::vector<Bytes> exchange_with_all(std::vector<Bytes> payloads, TrafficClass traffic) override {
-    log_payloads({.kind = Call::Kind::kExchangeWithAll}, payloads);
+    log_payloads({.kind = Call::Kind::kExchangeWithAll}, payloads, {});
     return base_.exchange_with_all(std::move(payloads), traffic);
   }
 
   void sum_over_blocks(std::span<double> values, TrafficClass traffic) override {
-    base_.sum_over_blocks(values, traffic);
+    if (has_loaded_block_) {
+      share_logged_results(base_, is_missing_, values);
+    } else {
+      base_.sum_over_blocks(values, traffic);
+    }
     remaining_bytes_ -= static_cast<int64_t>(values.size_bytes());
     log_.calls_.push_back({.kind = Call::Kind::kSum, .results = {values.begin(), values.end()}});
   }
 
  private:
-  void log_payloads(Call call, const std::vector<Bytes>& payloads) {
+  void log_payloads(Call call, std::vector<Bytes>& payloads, std::span<const BlockId> receivers) {
     for (const Bytes& payload : payloads) {
       remaining_bytes_ -= std::ssize(payload);
     }
@@ -80,31 +120,29 @@ class SetupLog::Recorder final : public DenseCollective {
       call.payloads = payloads;
       log_.calls_.push_back(std::move(call));
     }
+    for (size_t index = 0; index < payloads.size(); ++index) {
+      if (!is_missing_[receivers.empty() ? index : receivers[index]]) {
+        payloads[index] = Bytes();
+      }
+    }
   }
 
   BlockCollective& base_;
+  const std::vector<bool>& is_missing_;
+  const bool has_loaded_block_;
   int64_t remaining_bytes_;
   SetupLog log_;
 };
 
-// Answers a block's calls from the loaded blocks' logs, and from the other missing blocks.
-class SetupLog::RepeatingCollective final : public DenseCollective {
+// Answers a block's calls from the other blocks' logs.
+class SetupLog::IsolatedCollective final : public DenseCollective {
  public:
-  RepeatingCollective(std::span<const Call> calls, BlockCollective& builders,
-                      std::span<const BlockId> missing_blocks, std::span<const ByteView> payloads,
-                      const std::atomic<bool>& is_cancelled)
-      : block_(missing_blocks[builders.get_block()]),
-        calls_(calls),
-        builders_(builders),
-        missing_blocks_(missing_blocks),
-        is_cancelled_(is_cancelled) {
+  IsolatedCollective(BlockId block, std::span<const Call> calls, std::span<const ByteView> payloads,
+                     const std::atomic<bool>& is_cancelled)
+      : block_(block), calls_(calls), is_cancelled_(is_cancelled) {
     for (const ByteView sender_payloads : payloads) {
       readers_.emplace_back(sender_payloads, "set-up log");
     }
-    std::vector<BlockId> other_builders(missing_blocks.size());
-    std::iota(other_builders.begin(), other_builders.end(), 0);
-    std::erase(other_builders, builders.get_block());
-    builders.connect_neighbors(other_builders, {});
   }
 
   BlockId get_block() const override { return block_; }
@@ -116,30 +154,32 @@ class SetupLog::RepeatingCollective final : public DenseCollective {
     return static_cast<uint64_t>(take_call(Call::Kind::kConnect).results.front());
   }
 
-  void start_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass /*traffic*/) override {
+  void start_round(uint8_t tag, std::vector<Bytes> /*payloads*/, TrafficClass /*traffic*/) override {
     take_call(Call::Kind::kStartRound);
-    std::vector<Bytes> block_payloads(get_block_count());
-    for (size_t index = 0; index < neighbors_.size(); ++index) {
-      block_payloads[neighbors_[index]] = std::move(payloads.at(index));
-    }
-    block_payloads = exchange_payloads(std::move(block_payloads));
-    for (size_t index = 0; index < neighbors_.size(); ++index) {
-      payloads[index] = std::move(block_payloads[neighbors_[index]]);
-    }
-    unfinished_rounds_[tag].push_back(std::move(payloads));
+    unfinished_rounds_[tag].push_back(read_payloads());
   }
 
   std::vector<Bytes> finish_round(uint8_t tag) override {
     take_call(Call::Kind::kFinishRound);
-    std::deque<std::vector<Bytes>>& rounds = unfinished_rounds_[tag];
-    std::vector<Bytes> payloads = std::move(rounds.at(0));
+    std::deque<std::vector<ByteView>>& rounds = unfinished_rounds_[tag];
+    std::vector<Bytes> payloads;
+    payloads.reserve(neighbors_.size());
+    for (const BlockId neighbor : neighbors_) {
+      payloads.emplace_back(rounds.at(0)[neighbor]);
+    }
     rounds.pop_front();
     return payloads;
   }
 
   std::vector<Bytes> exchange_with_all(std::vector<Bytes> payloads, TrafficClass /*traffic*/) override {
     take_call(Call::Kind::kExchangeWithAll);
-    return exchange_payloads(std::move(payloads));
+    const std::vector<ByteView> received = read_payloads();
+    for (BlockId sender = 0; sender < received.size(); ++sender) {
+      if (sender != block_) {
+        payloads[sender] = received[sender];
+      }
+    }
+    return payloads;
   }
 
   void sum_over_blocks(std::span<double> values, TrafficClass /*traffic*/) override {
@@ -158,20 +198,11 @@ class SetupLog::RepeatingCollective final : public DenseCollective {
     return calls_[next_index_++];
   }
 
-  // `payloads` and the result are indexed by block.
-  std::vector<Bytes> exchange_payloads(std::vector<Bytes> payloads) {
-    const std::span<const BlockId> other_builders = builders_.get_neighbors();
-    std::vector<Bytes> builder_payloads;
-    for (const BlockId builder : other_builders) {
-      builder_payloads.push_back(std::move(payloads[missing_blocks_[builder]]));
-    }
-    builders_.start_round(kRepeatedSetupTag, std::move(builder_payloads), TrafficClass::kSetup);
-    builder_payloads = builders_.finish_round(kRepeatedSetupTag);
-    for (size_t index = 0; index < other_builders.size(); ++index) {
-      payloads[missing_blocks_[other_builders[index]]] = std::move(builder_payloads[index]);
-    }
-    for (BlockId sender = 0; sender < payloads.size(); ++sender) {
-      if (!std::ranges::binary_search(missing_blocks_, sender)) {
+  // By sender.
+  std::vector<ByteView> read_payloads() {
+    std::vector<ByteView> payloads(readers_.size());
+    for (BlockId sender = 0; sender < readers_.size(); ++sender) {
+      if (sender != block_) {
         payloads[sender] = readers_[sender].read_sized();
       }
     }
@@ -180,20 +211,45 @@ class SetupLog::RepeatingCollective final : public DenseCollective {
 
   const BlockId block_;
   const std::span<const Call> calls_;
-  BlockCollective& builders_;
-  const std::span<const BlockId> missing_blocks_;
   const std::atomic<bool>& is_cancelled_;
   size_t next_index_ = 0;
   std::vector<ByteReader> readers_;  // by sender
   std::vector<BlockId> neighbors_;
-  std::map<uint8_t, std::deque<std::vector<Bytes>>> unfinished_rounds_;  // by tag
+  std::map<uint8_t, std::deque<std::vector<ByteView>>> unfinished_rounds_;  // by tag
 };
 
-std::optional<SetupLog> SetupLog::record_setup(BlockCollective& collective, int64_t max_byte_count,
+std::optional<SetupLog> SetupLog::record_setup(BlockCollective& collective,
+                                               const std::vector<bool>& is_missing, int64_t max_byte_count,
                                                const BlockSetup& set_up) {
-  Recorder recorder(collective, max_byte_count);
+  Recorder recorder(collective, is_missing, max_byte_count);
   set_up(recorder);
   return recorder.take_log();
+}
+
+void SetupLog::replay_setup(BlockCollective& collective, const std::vector<bool>& is_missing) const {
+  for (const Call& call : calls_) {
+    std::vector<double> results = call.results;
+    switch (call.kind) {
+      case Call::Kind::kConnect:
+        collective.connect_neighbors(call.neighbors, call.load);
+        [[fallthrough]];
+      case Call::Kind::kSum:
+        share_logged_results(collective, is_missing, results);
+        break;
+      case Call::Kind::kStartRound:
+        collective.start_round(call.tag,
+                               copy_needed_payloads(call.payloads, collective.get_neighbors(), is_missing),
+                               TrafficClass::kSetup);
+        break;
+      case Call::Kind::kFinishRound:
+        collective.finish_round(call.tag);
+        break;
+      case Call::Kind::kExchangeWithAll:
+        collective.exchange_with_all(copy_needed_payloads(call.payloads, {}, is_missing),
+                                     TrafficClass::kSetup);
+        break;
+    }
+  }
 }
 
 void SetupLog::append_payloads(BlockId receiver, Bytes& output) const {
@@ -213,11 +269,10 @@ void SetupLog::append_payloads(BlockId receiver, Bytes& output) const {
   }
 }
 
-SetupLog SetupLog::repeat_setup(BlockCollective& builders, std::span<const BlockId> missing_blocks,
-                                std::span<const ByteView> payloads, const std::atomic<bool>& is_cancelled,
-                                const BlockSetup& set_up) const {
-  RepeatingCollective collective(calls_, builders, missing_blocks, payloads, is_cancelled);
-  return record_setup(collective, INT64_MAX, set_up).value();
+SetupLog SetupLog::record_setup_alone(BlockId block, std::span<const ByteView> payloads,
+                                      const std::atomic<bool>& is_cancelled, const BlockSetup& set_up) const {
+  IsolatedCollective collective(block, calls_, payloads, is_cancelled);
+  return record_setup(collective, std::vector(payloads.size(), true), INT64_MAX, set_up).value();
 }
 
 uint32_t SetupLog::compute_signature() const {
@@ -228,25 +283,12 @@ uint32_t SetupLog::compute_signature() const {
   return static_cast<uint32_t>(hash) | 1U;
 }
 
-Bytes SetupLog::serialize_calls() const {
-  Bytes calls;
-  ByteWriter writer(calls);
+SetupLog SetupLog::copy_without_payloads() const {
+  SetupLog copy;
   for (const Call& call : calls_) {
-    writer.write_value(call.kind);
-    writer.write_value(call.tag);
-    writer.write_sized(call.results);
+    copy.calls_.push_back({.kind = call.kind, .tag = call.tag, .results = call.results});
   }
-  return calls;
-}
-
-SetupLog SetupLog::parse_calls(ByteView calls) {
-  SetupLog log;
-  for (ByteReader reader(calls, "set-up log"); reader.get_remaining_size() > 0;) {
-    log.calls_.push_back({.kind = reader.read_value<Call::Kind>(),
-                          .tag = reader.read_value<uint8_t>(),
-                          .results = reader.read_sized_vector<double>()});
-  }
-  return log;
+  return copy;
 }
 
 }  // namespace halograph

@@ -34,37 +34,38 @@ using BlockSetup = std::function<void(BlockCollective&)>;
 // The calls that one block made during its set-up.
 class SetupLog {
  public:
-  // A collective call of all blocks. Returns nothing if the log has more than `max_byte_count` bytes.
-  static std::optional<SetupLog> record_setup(BlockCollective& collective, int64_t max_byte_count,
+  // A collective call, which the blocks that are set in `is_missing` make while the others call replay_setup.
+  // Returns nothing if the log has more than `max_byte_count` bytes.
+  static std::optional<SetupLog> record_setup(BlockCollective& collective,
+                                              const std::vector<bool>& is_missing, int64_t max_byte_count,
                                               const BlockSetup& set_up);
+  void replay_setup(BlockCollective& collective, const std::vector<bool>& is_missing) const;
 
   // Appends what this block sent to `receiver`.
   void append_payloads(BlockId receiver, Bytes& output) const;
 
-  // Repeats the set-up of one block. It is a collective call of `builders`, whose block i is the job's
-  // missing_blocks[i]. Those ascend. `payloads` is indexed by the job's blocks, and has the output of
-  // append_payloads of every other one. Throws kAborted at the first call after `is_cancelled` is set.
-  SetupLog repeat_setup(BlockCollective& builders, std::span<const BlockId> missing_blocks,
-                        std::span<const ByteView> payloads, const std::atomic<bool>& is_cancelled,
-                        const BlockSetup& set_up) const;
+  // Runs the set-up of `block` without communication. `payloads` has the output of append_payloads(block) of
+  // every other block's log, by block. Throws kAborted at the first call after `is_cancelled` is set.
+  SetupLog record_setup_alone(BlockId block, std::span<const ByteView> payloads,
+                              const std::atomic<bool>& is_cancelled, const BlockSetup& set_up) const;
 
   // The logs of a job fit together if this is equal. It is below 2^32, and not 0.
   uint32_t compute_signature() const;
 
-  // Only what the logs of all blocks have in common, which suffices for repeat_setup and compute_signature.
-  Bytes serialize_calls() const;
-  static SetupLog parse_calls(ByteView calls);
+  // Only what the logs of all blocks have in common, which record_setup_alone needs.
+  SetupLog copy_without_payloads() const;
 
  private:
   class DenseCollective;
   class Recorder;
-  class RepeatingCollective;
+  class IsolatedCollective;
 
   struct Call {
     enum class Kind : uint8_t { kConnect, kStartRound, kFinishRound, kExchangeWithAll, kSum };
 
     Kind kind = Kind::kConnect;
     uint8_t tag = 0;
+    RoundLoad load;
     std::vector<BlockId> neighbors;
     std::vector<double> results;  // the sums, or the round count
     std::vector<Bytes> payloads;

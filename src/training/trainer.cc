@@ -121,17 +121,24 @@ class PartitionTrainer final : public Trainer {
     update_weights(totals);
     record_step(totals);
     const bool has_replay_ended = replay_verifier_->verify_step(state_);
-    is_evaluation_deferred_ = state_.step() >= spec_.config.steps;
+    // Only a replay saves its last step before the result, which it may compute on another block map.
+    is_evaluation_deferred_ =
+        state_.step() >= spec_.config.steps && !has_replay_ended && !replay_verifier_->has_record();
     if (!is_evaluation_deferred_) {
       evaluator_.evaluate_if_due(updater_->get_model_weights());
     }
     is_finished_ = continue_after_step(spec_, has_replay_ended, state_).is_finished();
-    is_state_resumable_ = !is_finished_;
+    is_state_resumable_ = !is_finished_ && !replay_verifier_->has_record();
     if (is_state_resumable_) {
       previous_state_.reset();
     }
     apply_exchange_mode();
     return totals.requests;
+  }
+
+  void end_replay() override {
+    is_finished_ =
+        is_finished_ || continue_after_step(spec_, /*has_replay_ended=*/true, state_).is_finished();
   }
 
   std::optional<SurvivorState> get_survivor_state() const override {
@@ -165,8 +172,11 @@ class PartitionTrainer final : public Trainer {
   Bytes serialize_model_state() const override { return history_.serialize_state(state_); }
 
   std::vector<Bytes> compute_results() override {
+    if (state_.replay_record().empty()) {
+      state_.clear_replay_maps_json();
+    }
     release_caches();
-    // An earlier evaluation may be of another block map than this result.
+    // An earlier evaluation may be of another block map than the one that a replay uses for this result.
     discard_final_evaluation(state_);
     if (state_.has_rollback_state() && state_.result_model() == proto::NO_RESULT) {
       state_.set_synchronous_weights(repeat_speculative_steps().weights());
@@ -199,11 +209,6 @@ class PartitionTrainer final : public Trainer {
  private:
   void load_model_state(ByteView model_state) {
     state_ = parse_model_state(spec_, history_.extract_records(model_state));
-    // No later build has the digests of a replay that a release up to 0.4.1 began.
-    if (!state_.replay_maps_json().empty()) {
-      state_.clear_replay_maps_json();
-      state_.clear_replay_record();
-    }
     const Continuation continuation = continue_from_checkpoint(spec_, state_);
     require_accepted(continuation);
     is_finished_ = continuation.is_finished();
@@ -408,28 +413,19 @@ class PartitionTrainer final : public Trainer {
 
 }  // namespace
 
-ModelSpec make_trainer_spec(const JobConfig& config, const DatasetInfo& dataset,
-                            bool recomputes_activations) {
-  ModelSpec spec = make_model_spec(config, dataset);
-  if (recomputes_activations) {
-    spec = enable_recomputation(std::move(spec));
-  }
-  validate_model_spec(spec);
-  check_invariant(config.wire_bits != 0, "config is resolved");
-  return spec;
-}
-
 std::unique_ptr<Trainer> make_trainer(const TrainerOptions& options, const DatasetInfo& dataset,
                                       std::vector<ShardData> block_shards, Transport& transport,
                                       ThreadPool& pool) {
-  ModelSpec spec = make_trainer_spec(options.config, dataset, options.recomputes_activations);
+  ModelSpec spec = make_model_spec(options.config, dataset);
+  if (options.recomputes_activations) {
+    spec = enable_recomputation(std::move(spec));
+  }
+  validate_model_spec(spec);
+  check_invariant(options.config.wire_bits != 0, "options.config is resolved");
   auto own_store =
       options.block_store != nullptr ? nullptr : std::make_unique<BlockStore>(/*max_log_bytes=*/0);
   BlockStore& store = own_store ? *own_store : *options.block_store;
-  check_invariant(options.partition_map.partition_count == transport.get_partition_count(),
-                  "the partition map matches the transport");
-  store.set_inputs(spec, dataset, options.partition_map, pool);
-  store.build_missing_blocks(get_block_partitions(options.partition_map), std::move(block_shards), transport);
+  store.build_missing_blocks(spec, dataset, options.partition_map, std::move(block_shards), transport, pool);
   return std::make_unique<PartitionTrainer>(options, std::move(spec), store, std::move(own_store),
                                             transport.get_partition(), pool);
 }

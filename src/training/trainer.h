@@ -26,9 +26,6 @@ class BlockStore;
 // The result's config has passed through resolve_optimizer_defaults.
 ModelSpec make_model_spec(const JobConfig& config, const DatasetInfo& dataset);
 
-// The spec with which make_trainer builds blocks. The last argument is as in TrainerOptions.
-ModelSpec make_trainer_spec(const JobConfig& config, const DatasetInfo& dataset, bool recomputes_activations);
-
 // The state of one step, as complete files' payloads.
 struct Snapshot {
   Step step = 0;
@@ -84,9 +81,12 @@ class Trainer {
   // ModelState.rollback_state. Returns the union of all partitions' requests.
   virtual StepRequests run_step(StepRequests requests) = 0;
 
+  // Finishes a replay that has restarted at its record's last step, where the state no longer has the record.
+  virtual void end_replay() = 0;
+
   // The state after the last step that this generation has completed, also if kAborted ended a later call. It
-  // is never one that lacks its evaluation or finishes the job, so that a step's metrics and
-  // results come from that step's block map. Returns nothing without such a step, and with node
+  // is never one that lacks its evaluation or finishes the job, because a replay computes a step's metrics
+  // and results on that step's partition map. Returns nothing without such a step, in a replay, and with node
   // embeddings, which a lost worker takes with it.
   virtual std::optional<SurvivorState> get_survivor_state() const = 0;
 

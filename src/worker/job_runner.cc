@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <nlohmann/json.hpp>
 #include <numeric>
 
 #include "checkpoint/cache_segments.h"
@@ -12,10 +13,10 @@
 #include "common/scope_exit.h"
 #include "dataset/partition/block_map.h"
 #include "exchange/corrected_coding.h"
+#include "model/automatic_modes.h"
 #include "training/block_group.h"
 #include "training/block_mover.h"
 #include "training/model_state.h"
-#include "worker/setup_log_service.h"
 #include "worker/snapshot_fetcher.h"
 #include "worker/step_loop.h"
 
@@ -48,6 +49,11 @@ proto::Round::Phase get_round_phase(TrainerPhase phase) {
   return kPhases.at(static_cast<size_t>(phase));
 }
 
+int get_thread_count(const proto::Assignment& assignment, const JobConfig& config) {
+  return static_cast<int>(assignment.thread_count() > 0 ? assignment.thread_count()
+                                                        : std::max<int64_t>(config.threads, 1));
+}
+
 MeshMembership get_membership(const proto::Assignment& assignment, Duration failure_timeout) {
   MeshMembership membership{assignment.job_id(), assignment.generation(), assignment.partition()};
   membership.failure_timeout = failure_timeout;
@@ -74,7 +80,6 @@ JobRunner::JobRunner(const WorkerOptions& options, const WorkerEnvironment& envi
       hang_detector_(options.failure_timeout),
       trace_writer_(worker_file_system, options.directory),
       connection_pool_(environment.network),
-      preloader_(environment, shard_loader, options.failure_timeout, notify_change_),
       loop_(environment.runtime, "training") {
   loop_.start_loop([this] { return run_latest_assignment(); });
 }
@@ -92,14 +97,7 @@ void JobRunner::replace_run(std::string job_id, std::shared_ptr<RunState> run) {
   loop_.wake_loop();
 }
 
-void JobRunner::prepare_upcoming_run(const proto::Directive& directive) {
-  if (preloader_.apply_directive(directive)) {
-    loop_.wake_loop();
-  }
-}
-
 void JobRunner::fill_heartbeat(proto::Heartbeat& heartbeat) {
-  preloader_.fill_heartbeat(heartbeat);
   const std::lock_guard lock(mutex_);
   const Instant now = environment_.runtime.get_time();
   const bool is_waiting =
@@ -123,7 +121,7 @@ Instant JobRunner::run_latest_assignment() {
     is_thread_busy_ = false;
   });
   if (job_id != job_id_) {
-    discard_graph();
+    graph_.reset();
     last_update_.reset();
     environment_.release_memory();
     checkpoint_timer_ = {};
@@ -132,8 +130,6 @@ Instant JobRunner::run_latest_assignment() {
   }
   if (run) {
     execute_run(*run);
-  } else if (!graph_) {
-    preloader_.update_preload(nullptr);
   }
   return kNoDeadline;
 }
@@ -192,7 +188,8 @@ void JobRunner::accept_assignment(const proto::Assignment& assignment) {
 
 void JobRunner::train_partition(RunState& run, PeerMesh& mesh) {
   const proto::Assignment& assignment = run.get_assignment();
-  const JobConfig config = get_job_config(assignment);
+  const JobConfig config =
+      resolve_stored_modes(parse_job_config(nlohmann::json::parse(assignment.config_json())));
   if (config.trace_rows) {
     trace_writer_.open_trace(assignment);
   }
@@ -201,19 +198,14 @@ void JobRunner::train_partition(RunState& run, PeerMesh& mesh) {
   const ScopeExit end_reads([&] { shard_loader_.get_series_loader().set_run(nullptr); });
   restore_trainer(run, mesh, config);
   environment_.release_freed_pages();  // Steps would not reuse most of what the set-up has freed.
-  const SetupLogServer log_server(environment_.network, assignment, graph_->store);
   const std::unique_ptr<BlockMover> mover = make_mover(run, mesh);
   checkpoint_writer_.start_generation(make_destination(assignment, config));
   rounds_->end_round(proto::Round::RESTORE);
-  const auto begin_step = [this] {
-    keep_keyframe();
-    preloader_.update_preload(graph_.get());
-  };
   StepLoop({environment_.runtime, run, *graph_->trainer, mesh, checkpoint_writer_,
-            graph_->pool.get_thread_count(), config.checkpoint_interval, options_.checkpoint_period,
+            graph_->pool->get_thread_count(), config.checkpoint_interval, options_.checkpoint_period,
             options_.history_piece_record_count, options_.min_cache_segment_bytes, checkpoint_timer_,
             notify_change_, environment_.get_thread_times, environment_.measure_reference_time, *rounds_,
-            begin_step, mover.get()})
+            [this] { keep_keyframe(); }, mover.get()})
       .run_to_completion();
 }
 
@@ -254,7 +246,8 @@ void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& 
                 snapshot.step);
   }
   run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
-    report.set_training_density(graph_->store.compute_training_density(trainer.get_blocks().get_block_ids()));
+    report.set_training_density(
+        graph_->store->compute_training_density(trainer.get_blocks().get_block_ids()));
     report.set_rebuilt_caches(step > 0 && !has_restored_caches);
   });
 }
@@ -263,15 +256,21 @@ std::unique_ptr<BlockMover> JobRunner::make_mover(RunState& run, PeerMesh& mesh)
   const proto::Assignment& assignment = run.get_assignment();
   const auto read_blocks = [this, &assignment](const std::vector<BlockId>& blocks,
                                                const std::atomic<bool>& is_cancelled) {
-    LoadedShards shards = shard_loader_.load_shards(assignment, blocks, /*thread_count=*/1, is_cancelled);
+    const auto throw_if_cancelled = [&] {
+      if (is_cancelled) {
+        throw_error(ErrorCode::kAborted, "generation {} has ended", assignment.generation());
+      }
+    };
+    LoadedShards shards =
+        shard_loader_.load_shards(assignment, blocks, /*thread_count=*/1, throw_if_cancelled);
     // Only now, because the threads that read a series must not inherit the low priority.
-    environment_.make_background_thread(/*has_low_priority=*/true);
+    environment_.make_background_thread();
     return std::move(shards.block_shards);
   };
   return BlockMover::make_mover({graph_->config,
                                  mesh,
                                  *graph_->trainer,
-                                 graph_->store,
+                                 *graph_->store,
                                  {assignment.max_block_counts().begin(), assignment.max_block_counts().end()},
                                  options_.random_move_seed,
                                  {environment_.runtime, read_blocks}});
@@ -325,44 +324,50 @@ const SurvivorState* JobRunner::select_survivor_offer(const proto::Assignment& a
              : nullptr;
 }
 
-void JobRunner::discard_graph() {
-  preloader_.release_member_graph();
+void JobRunner::discard_other_graph(const proto::Assignment& assignment, const JobConfig& config) {
+  const PartitionMap map = get_partition_map(assignment);
+  if (graph_ && assignment.generation() > 1 && graph_->config == config &&
+      graph_->pool->get_thread_count() == get_thread_count(assignment, config) &&
+      graph_->recomputes_activations == assignment.recomputes_activations() &&
+      graph_->dataset_checksum == assignment.dataset_checksum() &&
+      get_block_map(graph_->partition_map) == get_block_map(map)) {
+    graph_->trainer.reset();
+    graph_->partition_map = map;
+    return;
+  }
   graph_.reset();
+  graph_ = {assignment.dataset_checksum(),
+            config,
+            map,
+            assignment.recomputes_activations(),
+            std::make_unique<ThreadPool>(get_thread_count(assignment, config)),
+            std::make_unique<BlockStore>()};
 }
 
 void JobRunner::prepare_graph(RunState& run, PeerMesh& mesh, const JobConfig& config) {
   const proto::Assignment& assignment = run.get_assignment();
-  const size_t preloaded_count = preloader_.take_blocks(assignment, graph_);
-  run.update_report([&](proto::RunReport& /*report*/, StepStatistics& statistics) {
-    statistics.add_blocks(/*moved_count=*/0, preloaded_count);
-  });
-  if (!graph_ || !graph_->can_run_assignment(assignment)) {
-    graph_.reset();
-    graph_ = std::make_unique<LoadedGraph>(assignment);
-  }
+  discard_other_graph(assignment, config);
   LoadedGraph& graph = *graph_;
-  graph.trainer.reset();
-  graph.partition_map = get_partition_map(assignment);
   const std::vector<BlockId> blocks = get_partition_blocks(graph.partition_map, assignment.partition());
-  graph.store.remove_surplus_blocks(
+  graph.store->remove_surplus_blocks(
       blocks, std::cmp_less(assignment.partition(), assignment.max_block_counts_size())
                   ? assignment.max_block_counts(static_cast<int>(assignment.partition()))
                   : 0);
   if (assignment.generation() > 1) {
-    graph.store.agree_on_missing_blocks(mesh, get_block_partitions(graph.partition_map));
+    graph.store->agree_on_missing_blocks(mesh, get_block_partitions(graph.partition_map));
   }
-  const std::vector<BlockId> missing_blocks = graph.store.list_missing_blocks(blocks);
+  const std::vector<BlockId> missing_blocks = graph.store->list_missing_blocks(blocks);
   std::vector<ShardData> shards = load_shards(run, missing_blocks);
 
   TrainerOptions options{.config = config,
                          .partition_map = graph.partition_map,
                          .recomputes_activations = graph.recomputes_activations,
-                         .block_store = &graph.store};
+                         .block_store = graph.store.get()};
   if (config.trace_rows) {
     options.write_trace_line = [this](std::string_view line) { trace_writer_.write_line(line); };
   }
   options.end_phase = [this](TrainerPhase phase) { rounds_->end_round(get_round_phase(phase)); };
-  graph.trainer = environment_.make_trainer(options, graph.dataset, std::move(shards), mesh, graph.pool);
+  graph.trainer = environment_.make_trainer(options, graph.dataset, std::move(shards), mesh, *graph.pool);
   if (missing_blocks.empty()) {
     rounds_->skip_round(proto::Round::SETUP);
   } else {
@@ -378,7 +383,7 @@ std::vector<ShardData> JobRunner::load_shards(RunState& run, const std::vector<B
   shard_loader_.discard_prefetch();
   LoadedShards shards = run.wait_for_input([&] {
     return rounds_->measure_storage_wait([&] {
-      return shard_loader_.load_shards(run.get_assignment(), blocks, graph_->pool.get_thread_count(),
+      return shard_loader_.load_shards(run.get_assignment(), blocks, graph_->pool->get_thread_count(),
                                        [&] { run.throw_if_aborted(); });
     });
   });
@@ -402,6 +407,7 @@ CheckpointDestination JobRunner::make_destination(const proto::Assignment& assig
     manifest.set_job_id(assignment.job_id());
     manifest.set_generation(assignment.generation());
     *manifest.mutable_partition_map() = assignment.partition_map();
+    manifest.set_replay_maps_json(assignment.replay_maps_json());
     manifest.set_input_description(format_input_description(graph_->dataset));
     manifest.set_config_json(assignment.config_json());
     manifest.set_dataset_checksum(assignment.dataset_checksum());
@@ -418,7 +424,7 @@ void JobRunner::report_failure(RunState& run, const std::exception& error) {
   if (has_error_code(error, ErrorCode::kAborted)) {
     return;
   }
-  discard_graph();
+  graph_.reset();
   const bool is_out_of_memory = dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
   const std::string message =
       is_out_of_memory ? "out of memory; use more workers or a smaller model" : error.what();

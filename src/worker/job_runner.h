@@ -5,7 +5,6 @@
 
 #include "checkpoint/archive_file_systems.h"
 #include "checkpoint/checkpoint_writer.h"
-#include "worker/block_preloader.h"
 #include "worker/checkpoint_period.h"
 #include "worker/hang_detector.h"
 #include "worker/round_recorder.h"
@@ -32,13 +31,22 @@ class JobRunner {
   // `job_id` is the same.
   void replace_run(std::string job_id, std::shared_ptr<RunState> run);
 
-  // Follows replace_run.
-  void prepare_upcoming_run(const proto::Directive& directive);
-
   // Sets hang_reason, from the progress between the calls.
   void fill_heartbeat(proto::Heartbeat& heartbeat);
 
  private:
+  // The job's loaded blocks, and what they were built from.
+  struct LoadedGraph {
+    std::string dataset_checksum;
+    JobConfig config;
+    PartitionMap partition_map;
+    bool recomputes_activations = false;
+    std::unique_ptr<ThreadPool> pool;
+    std::unique_ptr<BlockStore> store;
+    DatasetInfo dataset;
+    std::unique_ptr<Trainer> trainer;  // of the latest generation, once it is set up
+  };
+
   // This worker's last update of the job, or the last before a keyframe, and what it was computed with.
   struct LastUpdate {
     JobConfig config;
@@ -59,7 +67,7 @@ class JobRunner {
                                              ByteView restored_state) const;
   // A collective call. Makes the trainer, and loads only the blocks that are new to this worker.
   void prepare_graph(RunState& run, PeerMesh& mesh, const JobConfig& config);
-  void discard_graph();
+  void discard_other_graph(const proto::Assignment& assignment, const JobConfig& config);
   std::vector<ShardData> load_shards(RunState& run, const std::vector<BlockId>& blocks);
   CheckpointDestination make_destination(const proto::Assignment& assignment, const JobConfig& config) const;
   void report_failure(RunState& run, const std::exception& error);
@@ -89,8 +97,7 @@ class JobRunner {
   std::optional<RoundRecorder> rounds_;  // during a run
   TraceWriter trace_writer_;
   ConnectionPool connection_pool_;
-  std::unique_ptr<LoadedGraph> graph_;
-  BlockPreloader preloader_;
+  std::optional<LoadedGraph> graph_;
   // It outlives its trainer, so that a fault during a recovery does not lose it.
   std::optional<LastUpdate> last_update_;
 

@@ -64,15 +64,6 @@ LoadedShards ShardLoader::load_shards(const proto::Assignment& assignment, std::
   return std::move(*read->shards);
 }
 
-LoadedShards ShardLoader::load_shards(const proto::Assignment& assignment, std::vector<BlockId> blocks,
-                                      int thread_count, const std::atomic<bool>& is_cancelled) {
-  return load_shards(assignment, std::move(blocks), thread_count, [&] {
-    if (is_cancelled) {
-      throw_error(ErrorCode::kAborted, "the read of the shards was cancelled");
-    }
-  });
-}
-
 std::shared_ptr<ShardLoader::Read> ShardLoader::start_read(const proto::Assignment& assignment,
                                                            int thread_count,
                                                            std::vector<BlockId> kept_blocks) {

@@ -42,9 +42,6 @@ class ShardLoader {
   // read from a directory for `read_timeout`, or from a URL for download_timeout_.
   LoadedShards load_shards(const proto::Assignment& assignment, std::vector<BlockId> blocks, int thread_count,
                            const std::function<void()>& throw_if_aborted);
-  // Throws kAborted once `is_cancelled` is set.
-  LoadedShards load_shards(const proto::Assignment& assignment, std::vector<BlockId> blocks, int thread_count,
-                           const std::atomic<bool>& is_cancelled);
 
   // Starts to read the shards of `upcoming`, unless that has been done. Never blocks. No memory is reserved
   // for them while the running generation has its own, so the read only fills the page cache and the cache

@@ -1,6 +1,11 @@
 #include "worker/step_loop.h"
 
+#include <nlohmann/json.hpp>
+
 #include "checkpoint/cache_segments.h"
+#include "dataset/partition/partition_map_json.h"
+
+#include "common/json_parser.h"
 #include "model/forecast_metrics.h"
 #include "training/block_group.h"
 #include "training/block_mover.h"
@@ -89,6 +94,19 @@ std::vector<PiecePayload> make_payload_list(PiecePayload payload) {
   return payloads;
 }
 
+// The value of RunReport.next_replay_maps_json. It is an empty list unless `maps_json`, a user's upload, has
+// a valid map for `step`. The leader fails the job if it needs one.
+std::string format_next_replay_maps(ByteView maps_json, Step step) {
+  constexpr size_t kMaxReportedMapBytes = size_t{1} << 20;
+  try {
+    const std::string text =
+        select_replay_maps(parse_json(maps_json, "replay_maps_json"), step, /*max_count=*/1).dump();
+    return text.size() <= kMaxReportedMapBytes ? text : "[]";
+  } catch (const std::exception&) {
+    return "[]";
+  }
+}
+
 // Whether a new generation would start from a checkpoint of `step`.
 bool is_move_checkpoint(const RunControls& controls, Step step) {
   return controls.has_leader && controls.pause_at_checkpoint && step >= controls.requested_checkpoint_step;
@@ -120,10 +138,16 @@ void StepLoop::run_to_completion() {
     report.set_is_step_in_progress(true);
   });
   context_.notify_change();
+  if (first_step_ > 0 && first_step_ == context_.run.get_assignment().replay_end_step()) {
+    context_.trainer.end_replay();
+  }
   while (!context_.trainer.is_finished()) {
     wait_while_paused();
     report_reference_time();
     run_step();
+  }
+  if (is_stop_step(get_step())) {
+    wait_while_paused();
   }
   report_reference_time();  // for the limit of a job without steps
   save_final_checkpoint();
@@ -131,7 +155,7 @@ void StepLoop::run_to_completion() {
 
 void StepLoop::wait_while_paused() {
   const Step step = get_step();
-  if (snapshot_step_ != step) {
+  if (snapshot_step_ != step && !is_stop_step(step)) {
     return;
   }
   const auto report_step_in_progress = [&](bool is_in_progress) {
@@ -140,6 +164,18 @@ void StepLoop::wait_while_paused() {
     });
   };
   report_step_in_progress(false);
+  if (is_stop_step(step)) {
+    if (const Bytes& maps = context_.trainer.get_model_state().replay_maps_json();
+        context_.mesh.get_partition() == 0) {
+      const std::string next_maps = format_next_replay_maps(maps, step);
+      context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
+        report.set_next_replay_maps_json(next_maps);
+      });
+      context_.notify_change();
+    }
+    context_.checkpoint_writer.expedite_checkpoint();
+    context_.run.wait_for_controls(kNoDeadline, [](const RunControls& /*controls*/) { return false; });
+  }
   wait_for_storage(kNoDeadline, [&](const RunControls& controls) {
     const bool is_paused = controls.is_shutting_down || is_move_checkpoint(controls, step);
     if (is_paused) {
@@ -197,8 +233,8 @@ void StepLoop::run_step() {
   // The report shows the step before a receipt can, so a saved step is never ahead of it.
   report_step();
   CheckpointTimer& timer = context_.checkpoint_timer;
-  const bool takes_snapshot =
-      requests.checkpoint && !requests.checkpoint_pending && !context_.trainer.is_finished();
+  const bool takes_snapshot = requests.checkpoint && !requests.checkpoint_pending &&
+                              (!context_.trainer.is_finished() || is_stop_step(get_step()));
   if (takes_snapshot) {
     save_checkpoint(controls, timer.get_elapsed_time() + measurement.step_time);
     context_.rounds.end_round(proto::Round::CHECKPOINTS);
@@ -232,7 +268,7 @@ bool StepLoop::is_checkpoint_due(const RunControls& controls) const {
   const Step requested_step = controls.requested_checkpoint_step;
   const bool is_requested = controls.saved_step < requested_step &&
                             snapshot_step_.value_or(0) < requested_step && next_step >= requested_step;
-  return is_periodic_due || is_requested || controls.is_shutting_down;
+  return is_periodic_due || is_requested || is_stop_step(next_step) || controls.is_shutting_down;
 }
 
 bool StepLoop::is_checkpoint_pending(const RunControls& controls) const {
@@ -241,7 +277,8 @@ bool StepLoop::is_checkpoint_pending(const RunControls& controls) const {
   // A move would otherwise wait for two checkpoints, perhaps over a slow link.
   const bool is_replaced =
       is_move_checkpoint(controls, get_step() + 1) && snapshot_step_ < controls.requested_checkpoint_step;
-  return snapshot_step_ && *snapshot_step_ > controls.saved_step && !is_abandoned && !is_replaced;
+  return snapshot_step_ && *snapshot_step_ > controls.saved_step && !is_abandoned && !is_replaced &&
+         !is_stop_step(get_step() + 1);
 }
 
 void StepLoop::wait_for_commit(bool is_required) {

@@ -51,6 +51,7 @@ class StepLoop {
  private:
   void run_step();
   void wait_while_paused();
+  bool is_stop_step(Step step) const { return step > 0 && step == context_.run.get_assignment().stop_step(); }
   Duration get_checkpoint_period(const RunControls& controls) const;
   bool is_checkpoint_due(const RunControls& controls) const;
   bool is_checkpoint_pending(const RunControls& controls) const;

@@ -76,6 +76,9 @@ void StepStatistics::add_step(const StepMeasurement& measurement) {
   ++step_time_histogram_[static_cast<int>(
       std::lround(std::log(convert_to_seconds(total_time)) / kBucketWidth))];
   ++plain_step_count_;
+  if (is_first_step && measurement.is_fresh) {
+    totals_.set_first_fresh_step_seconds(convert_to_seconds(measurement.step_time));
+  }
   if (measurement.is_fresh) {
     totals_.set_fresh_step_count(totals_.fresh_step_count() + 1);
     totals_.set_fresh_step_boundary_bytes(totals_.fresh_step_boundary_bytes() +

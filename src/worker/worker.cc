@@ -116,10 +116,9 @@ class Worker::Implementation {
     std::unique_lock lock(shutdown_mutex_);
     const std::optional<Instant> shutdown_deadline = shutdown_deadline_;
     lock.unlock();
-    const bool is_stopping = shutdown_deadline && !is_awaiting_handover(*shutdown_deadline);
     if (run_) {
       run_->set_controls({directive_.saved_step(), directive_.requested_checkpoint_step(),
-                          directive_.pause_at_checkpoint(), link_.has_leader(), is_stopping,
+                          directive_.pause_at_checkpoint(), link_.has_leader(), shutdown_deadline.has_value(),
                           directive_.checkpoint_cost_seconds(), directive_.faults_per_second()});
     }
     update_probes();
@@ -143,13 +142,6 @@ class Worker::Implementation {
       shutdown_condition_->notify_all();
     }
     return std::min(last_heartbeat_time_ + get_heartbeat_interval(), link_.get_connect_time());
-  }
-
-  // Most of the shutdown timeout is left for a checkpoint without the handover.
-  bool is_awaiting_handover(Instant shutdown_deadline) const {
-    const Duration timeout = std::min(options_.shutdown_timeout / 4, options_.failure_timeout / 2);
-    return directive_.awaits_handover() && link_.has_leader() &&
-           runtime_.get_time() < shutdown_deadline - options_.shutdown_timeout + timeout;
   }
 
   void apply_directive(proto::Directive directive) {
@@ -181,7 +173,11 @@ class Worker::Implementation {
       checkpoint_writer_.prune_archive(retention);
     }
     storage_.apply_directive(directive_);
-    runner_.prepare_upcoming_run(directive_);
+    if (directive_.has_upcoming_assignment()) {
+      shard_loader_.prefetch_shards(directive_.upcoming_assignment());
+    } else {
+      shard_loader_.discard_prefetch();
+    }
   }
 
   void update_probes() {
@@ -226,6 +222,7 @@ class Worker::Implementation {
     *heartbeat.mutable_probe_errors() = probe_errors_;
     dataset_prober_.fill_heartbeat(directive_.probe_order(), heartbeat);
     heartbeat.set_is_shutting_down(is_shutting_down);
+    shard_loader_.fill_heartbeat(heartbeat);
     runner_.fill_heartbeat(heartbeat);
     if (run_) {
       *heartbeat.mutable_run() = make_run_report();

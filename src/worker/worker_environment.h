@@ -61,7 +61,7 @@ struct WorkerEnvironment {
   // The same without resetting the peak.
   std::function<void()> release_freed_pages = [] {};
   // Called on each thread that builds blocks during training.
-  std::function<void(bool)> make_background_thread = [](bool /*has_low_priority*/) {};
+  std::function<void()> make_background_thread = [] {};
   // Sets core_count and core_set_id to their present values.
   std::function<void(proto::WorkerInfo&)> describe_cores = [](proto::WorkerInfo& /*info*/) {};
   // The totals of the calling thread.

@@ -124,7 +124,7 @@ TEST_F(CandidateProbeTest, JobAwaitsAMissingDatasetWithoutAttemptsAndKeepsItsWor
   EXPECT_THAT(get_reason(), HasSubstr("cannot open the dataset: no such file"));
   pass_probes("c");
   advance_seconds(2);
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
   pass_probes("a");
   advance_seconds(1);
   EXPECT_EQ(get_directive("c").assignment().members_size(), 2);

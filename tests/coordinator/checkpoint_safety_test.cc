@@ -64,12 +64,12 @@ TEST_F(RunningJobTest, HistoryPieceThatCannotBeCopiedDelaysACommitOnlyForATimeou
 
 TEST_F(RunningJobTest, MoveIsAbandonedWhenItsSpareIsDrained) {
   start_workers({"spare"});
-  begin_change({"a", "spare"});
+  begin_move(state_, get_job(), {.workers = {"a", "spare"}, .layout = get_job().record.layout()});
   advance_seconds(1);
-  ASSERT_TRUE(get_job().generation.change);
+  ASSERT_TRUE(get_job().generation.move);
   change_record(state_).add_draining_machines(std::string("spare"));
   advance_seconds(1);
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
 }
 
 TEST_F(RetainedCheckpointTest, SoleHoldersAreNotForgotten) {

@@ -6,7 +6,7 @@
 
 #include "checkpoint/manifest.h"
 #include "coordinator/api/job_admission.h"
-#include "coordinator/leader/membership_change.h"
+#include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
 #include "tests/coordinator/leader_fixture.h"
@@ -54,9 +54,8 @@ class FailedAttemptsTest : public LeaderTest {
         break;
       }
       advance_seconds(1);
-      if (const auto& move = get_job().generation.change;
-          move && move->stage == MembershipChange::Stage::kPlanning) {
-        apply_change_layout(state_, get_job(), make_test_layout(move->targets.size()), planning_error_);
+      if (const auto& move = get_job().generation.move; move && move->phase == Move::Phase::kPlanning) {
+        apply_move_layout(state_, get_job(), make_test_layout(move->targets.size()), planning_error_);
         commit_changes();
       }
     }
@@ -119,7 +118,7 @@ TEST_F(FailedAttemptsTest, ShrunkJobGrowsOntoAnUnreachableMachineOnlyAfterABacko
   replace_member_with_unreachable_spares();
   run_until_healthy([&] { return report_cut("x"); });
   int second_count = 0;
-  for (; second_count < 1000 && !get_job().generation.change; ++second_count) {
+  for (; second_count < 1000 && !get_job().generation.move; ++second_count) {
     get_job().failures = {};  // as after a commit
     for (const std::string& name : list_members()) {
       set_step_timing(name, second_count + 1, 1);
@@ -139,12 +138,12 @@ TEST_F(FailedAttemptsTest, ShrunkJobGrowsBackIntoTheMemoryThatItHadBefore) {
     heartbeats_.at(name).mutable_worker()->set_host_id(host);
     state_.workers.at(name).info.set_host_id(host);
   }
-  for (Step step = 1; step < 40 && !get_job().generation.change; ++step) {
+  for (Step step = 1; step < 40 && !get_job().generation.move; ++step) {
     set_step_timing("a", step, 1);
     set_step_timing("b", step, 1);
     advance_seconds(1);
   }
-  EXPECT_THAT(get_job().generation.change.value().workers, testing::SizeIs(4));
+  EXPECT_THAT(get_job().generation.move.value().workers, testing::SizeIs(4));
 }
 
 TEST_F(FailedAttemptsTest, JobThatCannotShrinkUsesAHealedLink) {
@@ -269,7 +268,7 @@ class WideCutTest : public FailedAttemptsTest {
   }
 
   void train_until_move(int max_second_count) {
-    for (int second = 0; second < max_second_count && !get_job().generation.change; ++second) {
+    for (int second = 0; second < max_second_count && !get_job().generation.move; ++second) {
       get_job().failures = {};  // as after a commit
       answer_probes();
       ++step_;
@@ -298,7 +297,7 @@ TEST_F(WideCutTest, JobLeavesTheSmallerSideAndGrowsBackOnceTheCutHeals) {
   change_record_in_memory(get_job()).set_requested_worker_count(35);
   answer_probes();
   train_until_move(200);
-  EXPECT_THAT(get_job().generation.change.value().workers, testing::SizeIs(35));
+  EXPECT_THAT(get_job().generation.move.value().workers, testing::SizeIs(35));
 }
 
 TEST_F(WideCutTest, JobThatCannotShrinkMovesToTheLargerSide) {
@@ -455,6 +454,20 @@ TEST_F(MixedInstructionSetsTest, SpareHasTheSetOfTheVacantPartition) {
   lose_worker("b");
   EXPECT_THAT(list_members(), ElementsAre("a", "d"));
   EXPECT_FALSE(get_job().record.totals().has_numerical_change());
+}
+
+TEST_F(MixedInstructionSetsTest, ReplayWaitsForTheSetOfTheVacantPartition) {
+  change_record_in_memory(get_job()).set_is_replay(true);
+  get_job().config.rebalance = false;
+  lose_worker("b");
+  add_workers({"b"}, "avx512");
+  advance_seconds(40);
+  EXPECT_EQ(get_progress()["state"], "stalled");
+  requeue_job(state_, get_job());
+  advance_seconds(1);
+  EXPECT_THAT(get_job().stall_reason, testing::HasSubstr("avx2"));
+  add_workers({"d"}, "avx2");
+  EXPECT_EQ(get_member_name(get_job(), 1), "d");
 }
 
 }  // namespace

@@ -37,7 +37,8 @@ class JobPauseTest : public RunningJobTest {
 
   void pause_for_move() {
     start_workers({"c"});
-    begin_change({"a", "c"}, /*has_slow_link=*/true);
+    begin_move(state_, get_job(),
+               {.has_slow_link = true, .workers = {"a", "c"}, .layout = get_job().record.layout()});
     advance_seconds(1);
   }
 
@@ -179,7 +180,7 @@ TEST_F(JobPauseTest, CancellationWaitsUntilASynchronousJobWithoutASpareShrinks) 
   request_cancellation();
   lose_worker("b");
   advance_seconds(35);
-  EXPECT_TRUE(get_job().generation.change);
+  EXPECT_TRUE(get_job().generation.move);
   advance_seconds(60);
   EXPECT_FALSE(is_job_unfinished(get_job()));
 }

@@ -56,7 +56,7 @@ TEST_F(JobReasonTest, JobWithoutASpareShrinksAtTheAnnouncedTime) {
       advance_seconds(1);
     }
     expect_announced_end(get_job().generation.outage ? "the job preempts" : "the job tries fewer",
-                         [&] { return get_job().generation.change.has_value(); });
+                         [&] { return get_job().generation.move.has_value(); });
   }
 }
 

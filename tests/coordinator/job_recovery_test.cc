@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "common/build_info.h"
-#include "coordinator/leader/membership_change.h"
+#include "coordinator/leader/job_moves.h"
 #include "tests/coordinator/leader_fixture.h"
 
 namespace halograph {
@@ -70,11 +70,11 @@ TEST_F(JobRecoveryTest, DrainDoesNotShrinkAJobToTheUpgradedSpares) {
   }
   change_record(state_).add_draining_machines("a");
   advance_seconds(1);
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
   EXPECT_THAT(get_job().drain_error, HasSubstr("another build"));
   start_workers({"d"});
   advance_seconds(1);
-  EXPECT_THAT(get_job().generation.change.value().workers, testing::UnorderedElementsAre("c", "d"));
+  EXPECT_THAT(get_job().generation.move.value().workers, testing::UnorderedElementsAre("c", "d"));
 }
 
 TEST_F(JobRecoveryTest, SpareOnAnotherMachineRepeatsAFailedRun) {
@@ -127,12 +127,12 @@ TEST_F(JobRecoveryTest, JobWithoutItsWeightsKeepsItsLayoutAndLeavesTheSparesToOt
   lose_worker("a");
   lose_worker("b");
   advance_seconds(40);
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
   EXPECT_THAT(get_reason(), HasSubstr("no live worker holds piece model"));
   submit_job(1, {}, "other");
   advance_seconds(40);
   EXPECT_TRUE(state_.jobs.at("other").record.is_generation_running());
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
 }
 
 TEST_F(JobRecoveryTest, QueuedJobShrinksToItsStableWorkersWhileAnotherKeepsRestarting) {
@@ -142,7 +142,7 @@ TEST_F(JobRecoveryTest, QueuedJobShrinksToItsStableWorkersWhileAnotherKeepsResta
     start_workers({"c"});
     advance_seconds(4);
   }
-  EXPECT_EQ(get_job().generation.change.value().targets.size(), 2);
+  EXPECT_EQ(get_job().generation.move.value().targets.size(), 2);
 }
 
 TEST_F(JobRecoveryTest, QueuedJobShrinksToTheWorkersThatHaveTheMemory) {
@@ -151,8 +151,8 @@ TEST_F(JobRecoveryTest, QueuedJobShrinksToTheWorkersThatHaveTheMemory) {
   state_.workers.at("c").info.set_memory_bytes(100);
   resume_job(make_test_layout(3, 200));
   advance_seconds(30);
-  ASSERT_EQ(get_job().generation.change.value().targets.size(), 2);
-  apply_change_layout(state_, get_job(), make_test_layout(2, 300), "");
+  ASSERT_EQ(get_job().generation.move.value().targets.size(), 2);
+  apply_move_layout(state_, get_job(), make_test_layout(2, 300), "");
   commit_changes();
   EXPECT_TRUE(get_job().record.is_generation_running());
 }
@@ -183,9 +183,9 @@ TEST_F(JobRecoveryTest, EachReturningWorkerRestartsTheGracePeriod) {
   advance_seconds(25);
   start_workers({"a", "b"});
   advance_seconds(29);
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
   advance_seconds(1);
-  EXPECT_TRUE(get_job().generation.change);
+  EXPECT_TRUE(get_job().generation.move);
 }
 
 TEST_F(JobRecoveryTest, NewLeaderKnowsHowOftenAJobWasOvertaken) {
@@ -217,6 +217,27 @@ TEST_F(JobRecoveryTest, OrderlyRestartsOfTheClusterAreNoFaults) {
     ASSERT_TRUE(get_directive("a").has_assignment());
     ASSERT_EQ(state_.workers.at("a").faults.fault_count, 0);
   }
+}
+
+TEST_F(JobRecoveryTest, ReplayWaitsForTheHoldersOfItsCaches) {
+  change_record_in_memory(get_job()).set_is_replay(true);
+  save_checkpoint_with_spares();
+  lose_worker("a");
+  lose_worker("b");
+  advance_seconds(1000);
+  EXPECT_THAT(get_reason(), HasSubstr("no live worker holds piece cache"));
+  start_workers({"b"});
+  EXPECT_EQ(get_generation(), 3);
+  EXPECT_TRUE(get_job().record.restores_caches());
+}
+
+TEST_F(JobRecoveryTest, ReplayTakesNoSpareWithAnotherInstructionSet) {
+  change_record_in_memory(get_job()).set_is_replay(true);
+  heartbeats_["c"].mutable_worker()->set_instruction_set("other");
+  start_workers({"c"});
+  lose_worker("b");
+  start_workers({"d"});
+  EXPECT_EQ(get_member_name(get_job(), 1), "d");
 }
 
 }  // namespace

@@ -12,9 +12,7 @@
 #include "coordinator/api/job_views.h"
 #include "coordinator/leader/directive_builder.h"
 #include "coordinator/leader/holder_selection.h"
-#include "coordinator/leader/job_edit.h"
 #include "coordinator/leader/job_lifecycle.h"
-#include "coordinator/leader/membership_change.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/reconciler.h"
 #include "coordinator/leader/rollback_guard.h"
@@ -161,6 +159,7 @@ class LeaderTest : public testing::Test {
       layout.mutable_partition_map()->add_shard_partitions(partition);
     }
     layout.mutable_expected_seconds()->Resize(static_cast<int>(partition_count), 1);
+    layout.mutable_relative_speeds()->Resize(static_cast<int>(partition_count), 1);
     layout.set_worker_memory_bytes(worker_memory_bytes);
     layout.set_thread_count(1);
     return layout;
@@ -176,13 +175,6 @@ class LeaderTest : public testing::Test {
     set_job_config(state_, job, config);
     enqueue_job(state_, job, state_.now);
     commit_changes();
-  }
-
-  void begin_change(const std::vector<std::string>& workers, bool has_slow_link = false) {
-    MembershipChange change =
-        make_membership_change(get_job(), MembershipChange::Cause::kDeparture, "", workers);
-    change.has_slow_link = has_slow_link;
-    apply_job_edits(state_, get_job(), {job_edit::BeginChange{change}});
   }
 
   Job& get_job() { return state_.jobs.at(kJobId); }

@@ -3,7 +3,7 @@
 
 #include "checkpoint/retention.h"
 #include "coordinator/api/job_admission.h"
-#include "coordinator/leader/membership_change.h"
+#include "coordinator/leader/job_moves.h"
 #include "tests/coordinator/leader_fixture.h"
 #include "tests/support/error_matchers.h"
 
@@ -255,8 +255,8 @@ TEST_F(RunningJobTest, JobStallsWithTheFiguresIfFewerWorkersLackTheMemory) {
   submit_job(1, {}, "other");
   lose_worker("b");
   advance_seconds(30);
-  ASSERT_TRUE(get_job().generation.change);
-  apply_change_layout(state_, get_job(), make_test_layout(1, 2 * kHostMemoryBytes), "");
+  ASSERT_TRUE(get_job().generation.move);
+  apply_move_layout(state_, get_job(), make_test_layout(1, 2 * kHostMemoryBytes), "");
   commit_changes();
   EXPECT_EQ(get_progress()["state"], "stalled");
   EXPECT_THAT(get_reason(), HasSubstr("16.0 GiB"));
@@ -267,10 +267,10 @@ TEST_F(RunningJobTest, RequeuedJobShrinksToTheClusterAfterTheGracePeriod) {
   *change_record_in_memory(get_job()).mutable_layout() = make_test_layout(4);
   requeue_job(state_, get_job());
   advance_seconds(29);
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
   advance_seconds(1);
-  ASSERT_THAT(get_job().generation.change.value().targets, SizeIs(3));
-  apply_change_layout(state_, get_job(), make_test_layout(3), "");
+  ASSERT_THAT(get_job().generation.move.value().targets, SizeIs(3));
+  apply_move_layout(state_, get_job(), make_test_layout(3), "");
   commit_changes();
   EXPECT_EQ(get_progress()["state"], "recovering");
   EXPECT_EQ(get_progress()["workers"], 3);
@@ -278,7 +278,7 @@ TEST_F(RunningJobTest, RequeuedJobShrinksToTheClusterAfterTheGracePeriod) {
 
 TEST_F(RunningJobTest, CrashDuringAMoveAbandonsItAndFreesItsSpare) {
   start_workers({"c"});
-  begin_change({"a", "c"});
+  begin_move(state_, get_job(), {.workers = {"a", "c"}, .layout = get_job().record.layout()});
   EXPECT_EQ(get_directive("c").upcoming_assignment().partition(), 1);
   heartbeats_.at("c").set_prepared_job_id(kJobId);
   heartbeats_.at("c").set_prepared_generation(2);
@@ -290,6 +290,127 @@ TEST_F(RunningJobTest, CrashDuringAMoveAbandonsItAndFreesItsSpare) {
   EXPECT_EQ(state_.workers.at("c").job_id, "");
 }
 
+TEST_F(RunningJobTest, FlappingStragglerCausesFewMoves) {
+  // Worker "b" changes between full speed and a quarter of it every 20 s, for an hour.
+  for (Step step = 1; step <= 3600; ++step) {
+    for (const std::string name : {"a", "b"}) {
+      const float slowdown = name == "b" && step / 20 % 2 == 1 ? 4 : 1;
+      const auto partition = static_cast<int>(edit_run(name).partition());
+      set_step_timing(name, step, slowdown * get_job().record.layout().expected_seconds(partition));
+    }
+    advance_seconds(1);
+    if (const std::optional<Move> move = get_job().generation.move) {
+      proto::Layout layout = make_test_layout(2);
+      layout.set_relative_speeds(1, static_cast<float>(move->targets[1].relative_speed));
+      layout.set_expected_seconds(1, layout.relative_speeds(1));
+      start_generation(state_, get_job(), move->workers, layout, false, move->cause);
+    }
+  }
+  EXPECT_THAT(get_job().record.generation() - 1, testing::AllOf(testing::Ge(2), testing::Le(9)));
+}
+
+class SevereStragglerTest : public RunningJobTest {
+ protected:
+  // The move that follows one window in which worker "b" has `work_share` and is `slowdown` times slower.
+  Move run_until_move(float work_share, float slowdown) {
+    change_record_in_memory(get_job()).mutable_layout()->set_relative_speeds(1, work_share);
+    change_record_in_memory(get_job()).mutable_layout()->set_expected_seconds(1, work_share);
+    for (Step step = 1; step <= 12; ++step) {
+      set_step_timing("a", step, 0.1);
+      set_step_timing("b", step, 0.1 * work_share * slowdown);
+      advance_seconds(1);
+    }
+    return get_job().generation.move.value();
+  }
+};
+
+TEST_F(SevereStragglerTest, FirstMoveLeavesItTheMinimumShare) {
+  const Move move = run_until_move(/*work_share=*/1, /*slowdown=*/15);
+  ASSERT_THAT(move.workers, testing::ElementsAre("a", "b"));
+  EXPECT_DOUBLE_EQ(move.targets[1].relative_speed, 0.05);
+}
+
+TEST_F(SevereStragglerTest, LeavesTheJobIfItDelaysStepsWithTheMinimumShare) {
+  EXPECT_THAT(run_until_move(/*work_share=*/0.05, /*slowdown=*/50).workers, testing::ElementsAre("a"));
+}
+
+// Worker "b" of two, whose reduced partition has fixed costs.
+class ReturningShareTest : public RunningJobTest {
+ protected:
+  // Runs ten minutes, and returns the share of "b" after each move.
+  std::vector<float> list_new_shares(float processor_slowdown, float starvation, float fixed_share = 0.15,
+                                     float min_starved_share = 0) {
+    std::vector<float> shares;
+    for (int second = 0; second < 600; ++second) {
+      const float share = get_job().record.layout().relative_speeds(1);
+      const float cpu_seconds = 0.1F * processor_slowdown * std::lerp(fixed_share, 1.0F, share);
+      set_step_timing("a", ++step_, 0.1).set_cpu_seconds(0.1);
+      const float busy_seconds = (share < min_starved_share ? 1 : starvation) * cpu_seconds;
+      set_step_timing("b", step_, busy_seconds).set_cpu_seconds(cpu_seconds);
+      delayed_step_count_ += busy_seconds > 0.11 ? 1 : 0;
+      advance_seconds(1);
+      if (const std::optional<Move> move = get_job().generation.move) {
+        shares.push_back(static_cast<float>(move->targets.at(1).relative_speed));
+        proto::Layout layout = make_test_layout(2);
+        layout.set_relative_speeds(1, shares.back());
+        layout.set_expected_seconds(1, shares.back());
+        start_generation(state_, get_job(), move->workers, layout, false, move->cause);
+        commit_changes();
+      }
+    }
+    return shares;
+  }
+
+  Step step_ = 0;
+  int delayed_step_count_ = 0;
+};
+
+TEST_F(ReturningShareTest, StarvedWorkerGetsItsShareBackAlthoughFixedCostsMakeItLookSlow) {
+  ASSERT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/4), ElementsAre(Lt(0.2)));
+  EXPECT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/1), ElementsAre(0.3F, 0.7F, 1));
+}
+
+TEST_F(ReturningShareTest, StarvationThatASmallShareHidesIsFoundWithoutDelayingAStep) {
+  ASSERT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/10, /*fixed_share=*/0),
+              ElementsAre(Lt(0.1)));
+  EXPECT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/3, /*fixed_share=*/0,
+                              /*min_starved_share=*/0.2),
+              ElementsAre(0.3F));
+}
+
+TEST_F(ReturningShareTest, StarvationThatTheTrialShareHidesReturnsNoWholeShare) {
+  ASSERT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/10, /*fixed_share=*/0),
+              ElementsAre(Lt(0.1)));
+  EXPECT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/3, /*fixed_share=*/0,
+                              /*min_starved_share=*/0.33),
+              testing::AllOf(testing::Contains(0.7F), testing::Each(Lt(1))));
+}
+
+TEST_F(ReturningShareTest, TrialSharesThatOneOtherProcessStarvesAreWithdrawnSoonAndBecomeRare) {
+  ASSERT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/2, /*fixed_share=*/0),
+              ElementsAre(0.36F));
+  for (int repetition = 0; repetition < 6; ++repetition) {
+    delayed_step_count_ = 0;
+    EXPECT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/2, /*fixed_share=*/0,
+                                /*min_starved_share=*/0.5),
+                testing::Each(Lt(1)));
+    EXPECT_LE(delayed_step_count_, repetition == 0 ? 60 : 15);
+    EXPECT_TRUE(repetition > 0 || delayed_step_count_ > 0);
+  }
+}
+
+TEST_F(ReturningShareTest, ProcessorThatHasRecoveredGetsItsShareBackInSteps) {
+  ASSERT_THAT(list_new_shares(/*processor_slowdown=*/4, /*starvation=*/1), ElementsAre(Lt(0.2)));
+  EXPECT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/1), ElementsAre(Lt(0.5), 1));
+}
+
+TEST_F(ReturningShareTest, ProcessorThatIsStillSlowNeverDelaysAStepAgain) {
+  ASSERT_THAT(list_new_shares(/*processor_slowdown=*/3, /*starvation=*/4, /*fixed_share=*/0),
+              ElementsAre(Lt(0.07)));
+  EXPECT_THAT(list_new_shares(/*processor_slowdown=*/3, /*starvation=*/1, /*fixed_share=*/0),
+              ElementsAre(testing::FloatNear(0.24, 0.001)));
+}
+
 TEST_F(RunningJobTest, NoMoveRepaysItsCostNearTheEnd) {
   const Step first_step = get_job().config.steps - 40;
   for (Step step = first_step; step < first_step + 30; ++step) {
@@ -298,7 +419,65 @@ TEST_F(RunningJobTest, NoMoveRepaysItsCostNearTheEnd) {
     advance_seconds(1);
   }
   EXPECT_EQ(format_partitions(state_, get_job())[1]["straggler_cause"], "compute");
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
+}
+
+// Worker "b" is three times slower, and moving its shards would gain about 5 s over the remaining steps. The
+// pause costs 1 s.
+class RebuildCostTest : public RunningJobTest {
+ protected:
+  RebuildCostTest() { get_job().config.exchange = "background"; }
+
+  bool is_move_started(double first_step_seconds) {
+    const Step first_step = get_job().config.steps - 52;
+    for (const std::string name : {"a", "b"}) {
+      edit_run(name).mutable_statistics()->set_first_fresh_step_seconds(first_step_seconds);
+      edit_run(name).mutable_statistics()->set_step_seconds_median(0.1);
+      edit_run(name).mutable_statistics()->set_stale_step_count(first_step);
+    }
+    for (Step step = first_step; step < first_step + 12; ++step) {
+      set_step_timing("a", step, 0.1);
+      set_step_timing("b", step, 0.3);
+      advance_seconds(1);
+    }
+    return get_job().generation.move.has_value();
+  }
+};
+
+TEST_F(RebuildCostTest, ShardsMoveIfStartUpPassesAreCheap) { EXPECT_TRUE(is_move_started(0.2)); }
+
+TEST_F(RebuildCostTest, ShardsStayIfStartUpPassesCostMoreThanTheyGain) { EXPECT_FALSE(is_move_started(1.1)); }
+
+TEST_F(RebuildCostTest, FreshJobHasOnlyOneStartUpPass) {
+  edit_run("a").mutable_summary()->set_is_fresh(true);
+  EXPECT_TRUE(is_move_started(1.1));
+}
+
+TEST_F(RebuildCostTest, SpareNeedsNoStartUpPasses) {
+  start_workers({"c"});
+  EXPECT_TRUE(is_move_started(100));
+}
+
+TEST_F(RebuildCostTest, FirstStepIsRememberedAcrossARecovery) {
+  for (const std::string name : {"a", "b"}) {
+    edit_run(name).mutable_statistics()->set_first_fresh_step_seconds(1.1);
+    send_heartbeat(name);
+  }
+  start_workers({"b"});
+  EXPECT_FALSE(is_move_started(0));
+}
+
+TEST_F(RunningJobTest, RecoveredWorkerGetsItsShardsBackForASmallLoss) {
+  change_record_in_memory(get_job()).mutable_layout()->set_relative_speeds(1, 0.98);
+  change_record_in_memory(get_job()).mutable_layout()->set_expected_seconds(1, 0.98);
+  // A move takes 1 s, and the 250 steps that remain would gain 0.25 s of their 25.
+  const Step first_step = get_job().config.steps - 262;
+  for (Step step = first_step; step < first_step + 12; ++step) {
+    set_step_timing("a", step, 0.1);
+    set_step_timing("b", step, 0.098);
+    advance_seconds(1);
+  }
+  EXPECT_THAT(get_job().generation.move.value().cause, HasSubstr("worker b has recovered"));
 }
 
 TEST_F(RunningJobTest, MoveOffASlowLinkPausesBeforeTheShardsAreRead) {
@@ -327,7 +506,7 @@ TEST_F(RunningJobTest, ChangeToFreshExchangeIsNoSlowLink) {
     advance_seconds(1);
   }
   EXPECT_EQ(format_partitions(state_, get_job())[1]["straggler_cause"], "network");
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
 }
 
 TEST_F(RunningJobTest, StoreAndEventsStayBoundedOverManyCheckpoints) {

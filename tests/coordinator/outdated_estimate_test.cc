@@ -1,7 +1,7 @@
 // A job that an earlier release queued starts with this release's memory estimate.
 #include <gmock/gmock.h>
 
-#include "coordinator/leader/membership_change.h"
+#include "coordinator/leader/job_moves.h"
 #include "tests/coordinator/leader_fixture.h"
 
 namespace halograph {
@@ -21,7 +21,7 @@ class OutdatedEstimateTest : public LeaderTest {
 
   void finish_estimate(uint64_t memory_bytes, const std::string& error = "") {
     ASSERT_THAT(state_.pending.layout_request_job_ids, testing::ElementsAre(kJobId));
-    apply_change_layout(state_, get_job(), make_test_layout(2, memory_bytes), error);
+    apply_move_layout(state_, get_job(), make_test_layout(2, memory_bytes), error);
     commit_changes();
   }
 
@@ -60,7 +60,7 @@ TEST_F(LeaderTest, JobIsEstimatedAgainIfItsWorkersGiveItMoreThreads) {
   EXPECT_EQ(get_job().record.generation(), 0);
   EXPECT_EQ(get_job().record.layout().thread_count(), state_.workers.at("a").info.core_count());
   ASSERT_THAT(state_.pending.layout_request_job_ids, testing::ElementsAre(kJobId));
-  apply_change_layout(state_, get_job(), make_test_layout(2, 1000), "");
+  apply_move_layout(state_, get_job(), make_test_layout(2, 1000), "");
   commit_changes();
   EXPECT_EQ(get_job().record.generation(), 1);
 }

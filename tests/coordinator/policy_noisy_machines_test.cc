@@ -18,6 +18,7 @@ constexpr Step kOnsetStep = 50;
 
 struct TracedStep {
   Step step = 0;
+  Instant time;
   std::vector<PartitionTiming> timings{kMachineCount};
 };
 using Trace = std::vector<TracedStep>;
@@ -33,7 +34,7 @@ Trace read_trace(const std::string& name) {
   };
   Trace trace;
   for (TracedStep traced; file >> traced.step; trace.push_back(traced)) {
-    read_seconds();
+    traced.time = Instant() + convert_to_duration(read_seconds());
     const double step_seconds = read_seconds();
     for (const auto member : {&PartitionTiming::busy_seconds, &PartitionTiming::cpu_seconds,
                               &PartitionTiming::round_trip_seconds}) {
@@ -60,13 +61,12 @@ Trace generate_trace(uint32_t seed) {
   std::ranges::generate(drifts, [&] { return normal(random); });
   Trace trace;
   for (Step step = 1; step <= 400; ++step) {
-    TracedStep& traced = trace.emplace_back(step);
+    TracedStep& traced = trace.emplace_back(step, Instant() + step * std::chrono::milliseconds(300));
     for (size_t index = 0; index < kMachineCount; ++index) {
       drifts[index] = kDriftCorrelation * drifts[index] +
                       std::sqrt(1 - kDriftCorrelation * kDriftCorrelation) * normal(random);
       traced.timings[index].busy_seconds = 0.2 * std::exp(offsets[index] + drifts[index]);
       traced.timings[index].cpu_seconds = traced.timings[index].busy_seconds;
-      traced.timings[index].wait_seconds = std::max(0.0, 0.3 - traced.timings[index].busy_seconds);
     }
   }
   return trace;
@@ -86,7 +86,7 @@ Trace slow_down_partition(Trace trace, PartitionId partition, double cpu_factor)
 // Both step counts start at kOnsetStep.
 struct Replay {
   std::optional<Step> naming_step_count;  // until `partition` is named
-  std::optional<Step> move_step_count;    // until any is hopeless
+  std::optional<Step> move_step_count;    // until any speed changes
   std::vector<PartitionId> moved_partitions;
 };
 
@@ -94,14 +94,14 @@ Replay replay_trace(const Trace& trace, PartitionId partition = 0) {
   StragglerDetector detector;
   Replay replay;
   for (const TracedStep& traced : trace) {
-    detector.add_step(traced.timings);
+    detector.add_step(traced.step, traced.time, traced.timings);
     if (!replay.naming_step_count && traced.step >= kOnsetStep &&
         detector.get_cause(partition) == StragglerCause::kCompute) {
       replay.naming_step_count = traced.step - kOnsetStep;
     }
-    const std::vector<StragglerCause> causes = detector.find_hopeless_partitions().causes;
-    for (PartitionId index = 0; index < causes.size(); ++index) {
-      if (causes[index] != StragglerCause::kNone) {
+    const std::vector<double> speeds = detector.estimate_speeds().speeds;
+    for (PartitionId index = 0; index < speeds.size(); ++index) {
+      if (speeds[index] != 1) {
         replay.moved_partitions.push_back(index);
       }
     }

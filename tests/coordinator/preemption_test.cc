@@ -160,9 +160,9 @@ TEST_F(PreemptionTest, PreemptedJobDoesNotShrinkWhileTheUrgentOneRuns) {
   save_checkpoint(51);
   *change_record_in_memory(get_job()).mutable_layout() = make_test_layout(5);
   advance_seconds(60);
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
   end_other_job();
-  EXPECT_TRUE(get_job().generation.change);
+  EXPECT_TRUE(get_job().generation.move);
 }
 
 TEST_F(PreemptionTest, TimeSliceAndUsageOutlastAFailover) {
@@ -437,7 +437,7 @@ TEST_F(JobResizeTest, RequestOutlastsAFailover) {
   resize_job(1);
   fail_over();
   advance_seconds(1);
-  ASSERT_TRUE(get_job().generation.change);
+  ASSERT_TRUE(get_job().generation.move);
   EXPECT_EQ(get_directive("a").upcoming_assignment().partition_map().partition_count(), 1);
   advance_seconds(35);
   save_checkpoint(51);

@@ -454,7 +454,7 @@ TEST_F(RolledBackJobTest, ResumedJobShrinksOnlyIfItHasRun) {
   edit_stored_job("b").set_highest_generation(get_job().record.first_generation());
   advance_seconds(60);
   ASSERT_EQ(get_job().record.state(), proto::JobRecord::QUEUED);
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
 
   start_workers({"c"});
   ASSERT_TRUE(get_job().record.is_generation_running());
@@ -463,7 +463,7 @@ TEST_F(RolledBackJobTest, ResumedJobShrinksOnlyIfItHasRun) {
   commit_changes();
   recover_from_rollback(store_of_running_job_);
   advance_seconds(60);
-  EXPECT_TRUE(get_job().generation.change);
+  EXPECT_TRUE(get_job().generation.move);
 }
 
 TEST_F(RolledBackJobTest, GenerationOfAFinishedJobDoesNotFallInASecondRollback) {

@@ -93,10 +93,10 @@ TEST_F(SingleLinkTest, SlowNetworkCostsTwoMoves) {
 TEST_F(SingleLinkTest, SpareThatIsGoneAtTheDecisionDoesNotShrinkTheJob) {
   start_workers({"c"});
   train_job({"b"}, /*run_queue_seconds=*/0, /*second_count=*/11);
-  ASSERT_FALSE(get_job().generation.change);
+  ASSERT_FALSE(get_job().generation.move);
   submit_job(1, {}, "other");
   train_job({"b"}, /*run_queue_seconds=*/0, /*second_count=*/1);
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
 }
 
 TEST_F(SingleLinkTest, SpareWithAnotherInstructionSetIsNotTried) {
@@ -115,7 +115,7 @@ TEST_F(SingleLinkTest, BusyHostMovesNothing) {
 TEST_F(SingleLinkTest, JobWithoutASpareKeepsItsPartitionMap) {
   train_job({"b"});
   EXPECT_EQ(get_job().record.generation(), 1);
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
 }
 
 }  // namespace

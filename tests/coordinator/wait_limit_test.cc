@@ -4,7 +4,7 @@
 #include <random>
 
 #include "common/scheduling_settings.h"
-#include "coordinator/leader/membership_change.h"
+#include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/recovery_cost.h"
 #include "coordinator/leader/worker_sessions.h"
 #include "tests/coordinator/leader_fixture.h"
@@ -41,18 +41,32 @@ class WaitLimitTest : public RunningJobTest {
 
   int count_seconds_until_shrinking() {
     int second_count = 0;
-    for (; second_count < 100 && !get_job().generation.change; ++second_count) {
+    for (; second_count < 100 && !get_job().generation.move; ++second_count) {
       advance_seconds(1);
     }
     return second_count;
   }
 };
 
-TEST_F(WaitLimitTest, JobShrinksAtOnce) {
+// Half of the workers remain, so the wait costs half of its time.
+TEST_F(WaitLimitTest, JobShrinksOnceTheWaitHasCostAsMuchAsShrinkingAndGrowingBack) {
+  set_startup_seconds(4);
+  lose_worker("b");
+  EXPECT_EQ(count_seconds_until_shrinking(), 2 * (4 + 4));
+}
+
+TEST_F(WaitLimitTest, CheapRecoveryStillLeavesTimeForARestart) {
+  set_startup_seconds(0.01);
+  lose_worker("b");
+  EXPECT_EQ(count_seconds_until_shrinking(), 2 * 3);
+}
+
+TEST_F(WaitLimitTest, JobThatKeepsItsBlocksShrinksAtOnce) {
+  get_job().config.blocks = 2;
   set_synchronous(true);
   set_startup_seconds(100);
   lose_worker("b");
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
   EXPECT_EQ(count_seconds_until_shrinking(), 1);
 }
 
@@ -69,6 +83,48 @@ TEST_F(WaitLimitTest, OnlyRecoveriesThatReturnToTheSavedStepRaiseTheFaultRate) {
   EXPECT_EQ(replace_first_member("c"), 0);
   get_job().config.exchange = "background";
   EXPECT_GT(replace_first_member("d"), 0);
+}
+
+TEST_F(WaitLimitTest, ExpensiveRecoveryWaitsOnlyForTheGracePeriod) {
+  set_startup_seconds(100);
+  lose_worker("b");
+  EXPECT_EQ(count_seconds_until_shrinking(), 30);
+}
+
+TEST_F(WaitLimitTest, JobWithExactRowsWaitsForTheGracePeriod) {
+  set_synchronous(true);
+  lose_worker("b");
+  EXPECT_EQ(count_seconds_until_shrinking(), 30);
+}
+
+TEST_F(WaitLimitTest, JobWithoutAStepWaitsForTheGracePeriod) {
+  edit_run("a").mutable_summary()->Clear();
+  send_heartbeat("a");
+  lose_worker("b");
+  EXPECT_EQ(count_seconds_until_shrinking(), 30);
+}
+
+TEST_F(WaitLimitTest, EarlierWaitCountsLessTheTimeBetweenTheOutages) {
+  lose_worker("b");
+  advance_seconds(5);
+  send_heartbeat("b");
+  advance_seconds(1);
+  lose_worker("b");
+  EXPECT_EQ(count_seconds_until_shrinking(), 6 - (5 - 1));
+}
+
+TEST_F(WaitLimitTest, EarlierWaitCountsAfterTheWorkersRestart) {
+  lose_worker("b");
+  advance_seconds(5);
+  start_workers({"b"});
+  ASSERT_EQ(get_job().record.generation(), 2);
+  report_step("a", 1);
+  report_step("b", 1);
+  set_startup_seconds(1);
+  set_synchronous(false);
+  advance_seconds(1);
+  lose_worker("a");
+  EXPECT_EQ(count_seconds_until_shrinking(), 6 - (5 - 1));
 }
 
 TEST_F(WaitLimitTest, CachesWhoseHoldersAreLostAreRebuiltAtTheWaitLimit) {
@@ -233,10 +289,11 @@ TEST_F(SilentMemberTest, StepsBeforeTheLastKeyframeExtendNoWait) {
   EXPECT_EQ(measure_detection(), 1000 + 3000);
 }
 
-TEST_F(SilentMemberTest, JobWaitsNoLongerWithoutASpare) {
+TEST_F(SilentMemberTest, JobThatKeepsItsBlocksWaitsNoLongerWithoutASpare) {
   submit_job(1, {}, "other");
+  get_job().config.blocks = 2;
   EXPECT_EQ(measure_detection(), 3000);
-  EXPECT_TRUE(get_job().generation.change);
+  EXPECT_TRUE(get_job().generation.move);
 }
 
 TEST_F(SilentMemberTest, ItGetsTheFailureTimeoutWhileThePeersHearIt) {
@@ -249,18 +306,17 @@ TEST_F(SilentMemberTest, ItGetsTheFailureTimeoutWhileTheCostIsUnknown) {
   EXPECT_EQ(measure_detection(), 10'000);
 }
 
-TEST_F(SilentMemberTest, WithoutASpareAJobThatMayNotShrinkWaitsForTheTimeout) {
+TEST_F(SilentMemberTest, WithoutASpareItsSilenceCountsTowardsTheWaitLimit) {
   submit_job(1, {}, "other");
-  get_job().config.rebalance = false;
-  EXPECT_EQ(measure_detection(), 10'000);
+  EXPECT_EQ(measure_detection(), 6000);
+  EXPECT_TRUE(get_job().generation.move);
 }
 
-TEST_F(SilentMemberTest, SpareLoadsItsBlocksFromTheLogsOfTheOthers) {
-  run_checks(1200ms, "b");
-  EXPECT_FALSE(get_directive("c").has_upcoming_assignment());
-  run_checks(100ms, "b");
-  EXPECT_EQ(get_directive("c").upcoming_assignment().partition(), 1);
-  EXPECT_EQ(get_directive("c").upcoming_assignment().setup_log_addresses_size(), 1);
+TEST_F(SilentMemberTest, WithoutASpareASynchronousJobWaitsForTheTimeoutAndTheGracePeriod) {
+  submit_job(1, {}, "other");
+  set_synchronous(true);
+  EXPECT_EQ(measure_detection(), 10'000);
+  EXPECT_EQ(count_seconds_until_shrinking(), 30);
 }
 
 TEST_F(SilentMemberTest, PreemptedJobWaitsForItAsLongAsWithASpare) {

@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "coordinator/leader/membership_change.h"
+#include "coordinator/leader/job_moves.h"
 #include "tests/coordinator/leader_fixture.h"
 
 namespace halograph {
@@ -33,7 +33,7 @@ class ExclusionTest : public RunningJobTest {
         ++crash_count;
       }
       advance_seconds(1);
-      if (get_job().generation.change) {
+      if (get_job().generation.move) {
         finish_shrinking();
       }
     }
@@ -98,8 +98,8 @@ class ExclusionTest : public RunningJobTest {
   }
 
   void finish_shrinking() {
-    apply_change_layout(state_, get_job(),
-                        make_test_layout(get_job().generation.change.value().targets.size()), "");
+    apply_move_layout(state_, get_job(), make_test_layout(get_job().generation.move.value().targets.size()),
+                      "");
     commit_changes();
   }
 
@@ -180,7 +180,7 @@ TEST_F(ExclusionTest, JobDoesNotShrinkIfOnlyOneMachineCouldStoreItsCheckpoints) 
   set_storage_error("b", "disk full");
   advance_seconds(100);
   EXPECT_EQ(get_progress()["state"], "stalled");
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
 }
 
 TEST_F(ExclusionTest, EveryReplicaTargetIsTriedBeforeOneIsTriedAgain) {
@@ -409,7 +409,7 @@ TEST_F(ExclusionTest, DefaultJobCrashesOneWorkerAtMost13TimesInAnHour) {
       ++crash_count;
     }
     advance_seconds(1);
-    if (get_job().generation.change) {
+    if (get_job().generation.move) {
       finish_shrinking();
     }
   }
@@ -465,7 +465,7 @@ TEST_F(ExclusionTest, JobContinuesWithoutTheMachineWhoseDatasetCopyIsDamaged) {
 TEST_F(ExclusionTest, JobContinuesWithoutTheMachineThatStillLacksTheDatasetAfterACommonOutage) {
   report_unavailable_input("a");
   report_unavailable_input("b");
-  for (int second = 0; second < 300 && !get_job().generation.change; ++second) {
+  for (int second = 0; second < 300 && !get_job().generation.move; ++second) {
     advance_seconds(1);
     report_unavailable_input("b");
   }

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "common/scheduling_settings.h"
-#include "coordinator/leader/membership_change.h"
+#include "coordinator/leader/job_moves.h"
 #include "tests/coordinator/leader_fixture.h"
 
 namespace halograph {
@@ -77,11 +77,11 @@ TEST_F(WorkerPoolTest, CgroupsTogetherHaveAtMostTheMemoryOfTheirHost) {
 TEST_F(WorkerPoolTest, OtherJobsLeaveTheMemoryOfAPendingMove) {
   start_job(3 * kGibibyte);
   start_workers_on_shared_hosts({"a2"});
-  begin_change({"a1", ""});
-  apply_change_layout(state_, get_job(), make_test_layout(1, 6 * kGibibyte), "");
+  begin_move(state_, get_job(), make_shrinking_move(get_job(), {"a1", ""}));
+  apply_move_layout(state_, get_job(), make_test_layout(1, 6 * kGibibyte), "");
   const Job& other = add_job("other", 1, 3 * kGibibyte);
   EXPECT_THAT(select_idle_workers(state_, other, 1, {}), IsEmpty());
-  cancel_change(state_, get_job());
+  cancel_move(state_, get_job());
   EXPECT_THAT(select_idle_workers(state_, other, 1, {}), ElementsAre("a2"));
 }
 
@@ -298,10 +298,10 @@ TEST_F(RunningJobTest, ShrunkenJobRecomputesActivationsInsteadOfStalling) {
   EXPECT_FALSE(get_directive("a").assignment().recomputes_activations());
   lose_worker("b");
   advance_seconds(30);
-  ASSERT_TRUE(get_job().generation.change);
+  ASSERT_TRUE(get_job().generation.move);
   proto::Layout layout = make_test_layout(1, kHostMemoryBytes);
   layout.set_activation_memory_bytes(1);
-  apply_change_layout(state_, get_job(), layout, "");
+  apply_move_layout(state_, get_job(), layout, "");
   advance_seconds(1);
   EXPECT_EQ(get_directive("a").assignment().members_size(), 1);
   EXPECT_TRUE(get_directive("a").assignment().recomputes_activations());

@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "coordinator/api/job_admission.h"
+#include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/job_resize.h"
-#include "coordinator/leader/membership_change.h"
 #include "tests/coordinator/leader_fixture.h"
 
 namespace halograph {
@@ -87,7 +87,7 @@ TEST_F(WorkerRequestTest, JobShrinksInsteadOfPreemptingItsOwnPriority) {
   change_record_in_memory(get_other_job()).mutable_scheduling()->set_slice_run_seconds(1e9);
   lose_worker("b");
   advance_seconds(31);
-  EXPECT_TRUE(get_job().generation.change);
+  EXPECT_TRUE(get_job().generation.move);
   EXPECT_EQ(count_other_preemptions(), 0);
 }
 
@@ -95,11 +95,11 @@ TEST_F(WorkerRequestTest, JobShrinksIfThePreemptedJobIsSlowToSave) {
   set_priority(get_job(), Priority::kHigh);
   start_other_training();
   lose_worker("b");
-  advance_seconds(29);
+  advance_seconds(35);
   EXPECT_TRUE(get_other_job().record.has_cancellation());
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
   advance_seconds(30);
-  EXPECT_TRUE(get_job().generation.change);
+  EXPECT_TRUE(get_job().generation.move);
 }
 
 TEST_F(WorkerRequestTest, JobThatTheSameCrashHitIsNotPreemptedBeforeItsRecovery) {
@@ -109,7 +109,7 @@ TEST_F(WorkerRequestTest, JobThatTheSameCrashHitIsNotPreemptedBeforeItsRecovery)
   lose_worker("d");
   advance_seconds(31);
   EXPECT_EQ(count_other_preemptions(), 0);
-  EXPECT_TRUE(get_other_job().generation.change);
+  EXPECT_TRUE(get_other_job().generation.move);
 }
 
 TEST_F(WorkerRequestTest, JobPreemptsNoWorkersThatItCouldNotReach) {
@@ -245,7 +245,7 @@ TEST_F(RunningJobTest, JobThatWaitsForAnUpdateTakesNoOtherWorkerCount) {
     }
     advance_seconds(1);
   }
-  EXPECT_FALSE(get_job().generation.change);
+  EXPECT_FALSE(get_job().generation.move);
 }
 
 TEST_F(LeaderTest, StallOfManyQueuedJobsIsLoggedInSmallCommits) {

@@ -28,19 +28,40 @@ uint64_t count_cut_edges(const Dataset& dataset, const PartitionMap& map) {
 }
 
 // The longest time of a partition over the time at perfect balance.
-double measure_imbalance(const Dataset& dataset, const PartitionMap& map) {
+double measure_imbalance(const Dataset& dataset, const PartitionMap& map, std::vector<double> speeds = {}) {
+  speeds.resize(map.partition_count, 1);
   const std::vector<PartitionSize> sizes = measure_sizes(dataset, map);
   double total_load = 0;
   double max_time = 0;
   for (size_t partition = 0; partition < sizes.size(); ++partition) {
     total_load += sizes[partition].load;
-    max_time = std::max(max_time, sizes[partition].load);
+    max_time = std::max(max_time, sizes[partition].load / speeds[partition]);
   }
-  return max_time * map.partition_count / total_load;
+  return max_time * std::reduce(speeds.begin(), speeds.end()) / total_load;
 }
 
 class PartitionMapTest : public testing::Test {
  protected:
+  // Partition i continues previous partition i.
+  static std::vector<PartitionTarget> make_targets(uint32_t count) {
+    std::vector<PartitionTarget> targets(count);
+    for (uint32_t partition = 0; partition < count; ++partition) {
+      targets[partition].previous_partition = partition;
+    }
+    return targets;
+  }
+
+  double compute_moved_share(const PartitionMap& previous, const PartitionMap& map) const {
+    const std::vector<GlobalNodeId>& offsets = dataset_->get_info().shard_offsets;
+    double moved_count = 0;
+    for (ShardId shard = 0; shard < map.shard_partitions.size(); ++shard) {
+      if (map.shard_partitions[shard] != previous.shard_partitions[shard]) {
+        moved_count += offsets[shard + 1] - offsets[shard];
+      }
+    }
+    return moved_count / kNodeCount;
+  }
+
   PreparedGraph graph_{kNodeCount, make_grid_endpoints(kSide)};
   std::unique_ptr<Dataset> dataset_ = open_dataset(graph_.get_path());
 };
@@ -93,6 +114,32 @@ TEST_F(PartitionMapTest, EstimatesOfASmallGraphAreExact) {
   }
 }
 
+TEST_F(PartitionMapTest, RebalancingMovesLittleMoreThanItMust) {
+  const PartitionMap previous = compute_partition_map(*dataset_, 16);
+  std::vector<PartitionTarget> targets = make_targets(16);
+  EXPECT_EQ(rebalance_partition_map(*dataset_, previous, targets), previous);
+
+  targets[0].relative_speed = 1.0 / 3;
+  const PartitionMap slow_map = rebalance_partition_map(*dataset_, previous, targets);
+  EXPECT_LE(measure_imbalance(*dataset_, slow_map, {1.0 / 3}), 1.02);
+  EXPECT_LE(compute_moved_share(previous, slow_map), 1.5 * (2.0 / 3) / 16);
+
+  const PartitionMap recovered_map = rebalance_partition_map(*dataset_, slow_map, make_targets(16));
+  EXPECT_LE(measure_imbalance(*dataset_, recovered_map), 1.02);
+  EXPECT_LE(compute_moved_share(slow_map, recovered_map), 1.5 * (2.0 / 3) / 16);
+
+  const PartitionMap smaller_map = rebalance_partition_map(*dataset_, previous, make_targets(15));
+  EXPECT_LE(measure_imbalance(*dataset_, smaller_map), 1.02);
+  EXPECT_LE(compute_moved_share(previous, smaller_map), 1.5 / 16);
+
+  targets = make_targets(16);
+  targets.emplace_back();
+  const PartitionMap larger_map = rebalance_partition_map(*dataset_, previous, targets);
+  EXPECT_LE(measure_imbalance(*dataset_, larger_map), 1.02);
+  EXPECT_LE(compute_moved_share(previous, larger_map), 1.5 / 17);
+  EXPECT_LE(count_cut_edges(*dataset_, larger_map), 1.6 * count_cut_edges(*dataset_, previous));
+}
+
 TEST(DegenerateGraphTest, AnyPartitionCountWorksOnATinyGraph) {
   for (const uint32_t side : {1, 2, 10}) {
     const PreparedGraph graph(side * side, make_grid_endpoints(side));
@@ -102,6 +149,8 @@ TEST(DegenerateGraphTest, AnyPartitionCountWorksOnATinyGraph) {
       const std::vector<PartitionSize> sizes = estimate_partition_sizes(*dataset, map);
       EXPECT_EQ(std::ranges::count_if(sizes, &PartitionSize::node_count),
                 std::min(side * side, partition_count));
+      EXPECT_THAT(rebalance_partition_map(*dataset, map, std::vector<PartitionTarget>(2)).shard_partitions,
+                  testing::Each(testing::Lt(2)));
     }
   }
 }

@@ -300,6 +300,12 @@ def change_one_replayed_digest(evidence, job):
     job.replay["history"][-2]["weights_digest"] = "0"
 
 
+@expect_violation(Promise.SAME_REPLAY)
+def drop_replay(evidence, job):
+    job.result["summary"]["digest_comparable"] = False
+    job.replay = None
+
+
 @expect_violation(Promise.TWO_RACKS)
 def store_replicas_in_one_rack(evidence, job):
     evidence.records["racks"] = [{"racks": {audit["machine"]: "rack" for audit in evidence.records["audit"]}}]

@@ -165,6 +165,7 @@ class ObservedTrainer final : public Trainer {
   }
 
   Bytes serialize_model_state() const override { return trainer_->serialize_model_state(); }
+  void end_replay() override { trainer_->end_replay(); }
   bool is_finished() const override { return trainer_->is_finished(); }
   const proto::ModelState& get_model_state() const override { return trainer_->get_model_state(); }
   std::optional<HistorySegment> seal_history(int64_t min_record_count) override {
@@ -275,20 +276,16 @@ void observe_training(const TrainingObservers& observers, Node& node, WorkerEnvi
     }
     return open_dataset(location, options);
   };
-  environment.make_background_thread = [&node,
-                                        step_time = observers.scenario.step_time](bool /*has_low_priority*/) {
+  environment.make_background_thread = [&node, step_time = observers.scenario.step_time] {
     record_event(kBlockBuildEvent);
     node.process->sleep_for(node.process->get_scheduler().get_random().draw_duration(1ms, step_time / 2));
   };
   environment.get_compute_progress = [&node] {
     return ComputeProgress{std::min(node.process->get_time(), node.computation_end_time).time_since_epoch()};
   };
-  environment.make_trainer = [observers, &node, job_id, has_run = std::make_shared<bool>()](
+  environment.make_trainer = [observers, &node, job_id](
                                  const TrainerOptions& options, const DatasetInfo& dataset,
                                  std::vector<ShardData> shards, Transport& transport, ThreadPool& pool) {
-    if (!std::exchange(*has_run, true) && shards.empty()) {
-      record_event(kPreloadEvent);
-    }
     return std::make_unique<ObservedTrainer>(observers, node, *job_id, options, dataset, std::move(shards),
                                              transport, pool);
   };

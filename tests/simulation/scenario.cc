@@ -57,7 +57,7 @@ void restrict_faults(Scenario& scenario, FaultMix mix) {
   }
 }
 
-// Without a spare, the job can only shrink, which random faults seldom make it do.
+// Without a spare, the job can only move shards, which random faults seldom make it do.
 void add_straggler(Scenario& scenario) {
   scenario.initial_slowdown = 4;
   scenario.jobs.resize(1);

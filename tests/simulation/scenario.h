@@ -31,7 +31,6 @@ constexpr const char* kEvaluationEvent = "message of an evaluation";
 // A worker has begun to build blocks during training, and it runs other blocks than in its previous step.
 constexpr const char* kBlockBuildEvent = "block built during training";
 constexpr const char* kBlockMoveEvent = "block moved during training";
-constexpr const char* kPreloadEvent = "spare built its blocks in advance";
 // From an event to the fault that waited for it.
 constexpr Duration kMaxTriggerDelay = 20ms;
 

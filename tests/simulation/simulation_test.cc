@@ -21,20 +21,23 @@ const std::vector<std::string> kRequiredEvents = {
     "ambiguous commit fenced",
     "caches restored",
     "corrected row read from a checkpoint",
+    "corrected step after a new map",
     "digest after a move or rebuild",
     "digest of the undisturbed run",
     "graph kept in memory",
     "history continues across a recovery",
     "history piece of an earlier generation",
     "finished job extended",
-    "job grew with the same blocks",
-    "job shrank with the same blocks",
+    "job grew",
+    "job shrank",
+    "shards moved",
     "replica re-created",
     "row used at the bound",
     "saved step survived a rollback",
     "stall during a lasting fault",
     "success despite a lasting fault",
     "surplus replica deleted",
+    "survivors' step on a new map",
     "survivors' step without caches",
     "cancelled job resumed",
     "state recovering",
@@ -128,7 +131,7 @@ TEST(SimulationTest, KeepsEveryPromiseUnderFaults) {
 
 TEST(SimulationTest, StragglersAreMovedUnderFaults) {
   expect_events(draw_scenarios(kFirstStragglerSeed, kFirstStragglerSeed + kStragglerSeedCount - 1),
-                {"job shrank with the same blocks", "job grew with the same blocks"});
+                {"shards moved", "job shrank", "job grew"});
 }
 
 TEST(SimulationTest, StaleJobsWithASlowWorkerSurviveFaults) {
@@ -173,7 +176,7 @@ TEST(SimulationTest, JobsWithTheDefaultSettingsSurviveFaults) {
     JobScenario& job = scenario.jobs[0];
     job.config = make_large_job_config(160, job.config.seed);
     job.submitted_step_count = job.config.steps;
-    // Without a spare, a long fault or a slow worker shrinks the job.
+    // Without a spare, a long fault or a slow worker moves blocks or, with one each, changes their map.
     job.worker_count = scenario.worker_count;
     job.config.blocks = scenario.seed % 3 == 0 ? 0 : 2 * job.worker_count + 1;
     scenario.initial_slowdown = scenario.seed % 2 == 0 ? 4 : 1;
@@ -181,8 +184,9 @@ TEST(SimulationTest, JobsWithTheDefaultSettingsSurviveFaults) {
     scenario.fault_count = 8;
     scenario.max_fault_interval = scenario.step_time * job.config.steps / job.worker_count;
   }
-  expect_events(scenarios, {"corrected row read from the cache", "job shrank with the same blocks",
-                            "digest comparable after blocks moved", "history continues across a recovery"});
+  expect_events(scenarios, {"corrected step after a new map", "corrected row read from the cache",
+                            "job shrank with the same blocks", "digest comparable after blocks moved",
+                            "history continues across a recovery"});
 }
 
 // The update checker trains each block on a worker of its own, and refuses a needless new block map.
@@ -197,9 +201,9 @@ TEST(SimulationTest, JobsWithSeveralBlocksPerWorkerKeepTheirDigestUnderFaults) {
       job.config.blocks = scenario.worker_count + static_cast<int64_t>(hash_keys(scenario.seed, 61) % 16);
     }
   }
-  expect_events(scenarios,
-                {"job shrank with the same blocks", "job grew with the same blocks",
-                 "digest comparable after blocks moved", "caches restored", "row used at the bound"});
+  expect_events(scenarios, {"job shrank with the same blocks", "job grew with the same blocks",
+                            "shards moved with the same blocks", "digest comparable after blocks moved",
+                            "caches restored", "row used at the bound"});
 }
 
 // The update checker also requires one pass of each block in each step.
@@ -426,27 +430,8 @@ TEST(SimulationTest, SpareReplacesASilentWorkerBeforeTheFailureTimeout) {
 TEST(SimulationTest, JobWithoutASpareShrinksBeforeTheFailureTimeoutAndGrowsBack) {
   const std::vector<Scenario> scenarios = draw_outages("pause of a worker", 9s, 4);
   EventCounts seed_counts = expect_no_violation(scenarios);
-  EXPECT_EQ(seed_counts["job shrank with the same blocks"], scenarios.size());
-  EXPECT_EQ(seed_counts["job grew with the same blocks"], scenarios.size());
-}
-
-// Half of the jobs have a spare, and a third are exact with one block per worker.
-TEST(SimulationTest, MembersThatShutDownHandTheirBlocksOverAndKeepTheDigest) {
-  std::vector<Scenario> scenarios = select_corrected_exchange(draw_outages("SIGTERM of a worker", 5s, 3));
-  for (Scenario& scenario : scenarios) {
-    JobScenario& job = scenario.jobs[0];
-    job.worker_count += static_cast<int>(scenario.seed % 2);
-    job.config.blocks = static_cast<int64_t>(scenario.seed % 3) * 5;
-    job.config.steps = job.submitted_step_count = 120;
-    if (job.config.blocks == 0) {
-      job.config.exchange = "exact";
-      job.config.staleness = 0;
-    }
-    scenario.fault_count = 4;
-    scenario.trigger_event = scenario.seed % 4 == 1 ? kBlockBuildEvent : "";
-  }
-  EXPECT_FALSE(expect_events(scenarios, {kPreloadEvent, kBlockBuildEvent, "job shrank with the same blocks"})
-                   .contains("digest after a move or rebuild"));
+  EXPECT_EQ(seed_counts["job shrank"], scenarios.size());
+  EXPECT_EQ(seed_counts["job grew"], scenarios.size());
 }
 
 // Three jobs that each need most of the workers, submitted in the order of rising priority.
@@ -657,7 +642,8 @@ TEST(SimulationTest, SurvivorCheckpointsTolerateASecondFault) {
     scenario.fault_count = 8;
     scenario.max_fault_interval = 8s;
   }
-  std::vector<std::string> events = {"survivors' step without caches", "digest of the undisturbed run"};
+  std::vector<std::string> events = {"survivors' step on a new map", "survivors' step without caches",
+                                     "digest of the undisturbed run"};
   for (const std::string& kind : kinds) {
     events.push_back(kind + " during a survivor checkpoint");
   }
@@ -676,7 +662,8 @@ TEST(SimulationTest, SurvivorsRepeatAStepWhoseEvaluationWasInterrupted) {
     scenario.delays_faults_until_saved = false;
     scenario.fault_count = 5;
   }
-  EventCounts seed_counts = expect_events(scenarios, {"survivors' step without caches"});
+  EventCounts seed_counts =
+      expect_events(scenarios, {"survivors' step on a new map", "survivors' step without caches"});
   EXPECT_GE(seed_counts["survivor's evaluation interrupted"], scenarios.size() / 2);
 }
 

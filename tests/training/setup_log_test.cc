@@ -3,13 +3,10 @@
 #include <gmock/gmock.h>
 
 #include <array>
-#include <numeric>
 #include <random>
-#include <set>
 
 #include "collective/block_router.h"
 #include "net/memory_transport.h"
-#include "net/subset_transport.h"
 #include "tests/support/error_matchers.h"
 
 namespace halograph {
@@ -43,55 +40,44 @@ std::vector<Bytes> run_setup(BlockCollective& collective) {
 
 class SetupLogTest : public testing::TestWithParam<uint32_t> {
  protected:
-  void build_all_blocks(uint32_t partition_count, int64_t max_log_bytes = INT64_MAX) {
-    run_blocks(GetParam(), partition_count, [&](BlockCollective& collective) {
-      const BlockId block = collective.get_block();
-      logs_[block] = SetupLog::record_setup(
-          collective, max_log_bytes, [&](BlockCollective& view) { results_[block] = run_setup(view); });
+  // Builds the blocks without a log.
+  void start_generation(uint32_t partition_count, int64_t max_log_bytes = INT64_MAX) {
+    std::vector<bool> is_missing;
+    std::vector<PartitionId> block_partitions;
+    for (BlockId block = 0; block < GetParam(); ++block) {
+      is_missing.push_back(!logs_[block]);
+      block_partitions.push_back(block % partition_count);
+    }
+    run_partitions_in_memory(partition_count, [&](Transport& transport) {
+      BlockRouter router(transport, block_partitions);
+      router.run_blocks([&](size_t index) {
+        BlockCollective& collective = router.get_collective(index);
+        const BlockId block = collective.get_block();
+        if (is_missing[block]) {
+          logs_[block] =
+              SetupLog::record_setup(collective, is_missing, max_log_bytes,
+                                     [&](BlockCollective& view) { results_[block] = run_setup(view); });
+        } else {
+          logs_[block].value().replay_setup(collective, is_missing);
+        }
+        // A surplus message of the set-up would be received here.
+        EXPECT_THAT(
+            collective.exchange_with_all(std::vector<Bytes>(GetParam(), "step"), TrafficClass::kSetup),
+            testing::Each("step"));
+      });
     });
   }
 
-  // The builders are all partitions but the first.
-  void run_blocks(uint32_t block_count, uint32_t builder_count,
-                  const std::function<void(BlockCollective&)>& body) {
-    std::vector<PartitionId> block_builders;
-    for (BlockId block = 0; block < block_count; ++block) {
-      block_builders.push_back(block % builder_count);
-    }
-    std::vector<PartitionId> members(builder_count);
-    std::iota(members.begin(), members.end(), 1);
-    run_partitions_in_memory(builder_count + 1, [&](Transport& transport) {
-      if (transport.get_partition() > 0) {
-        SubsetTransport builders(transport, members);
-        BlockRouter router(builders, block_builders);
-        router.run_blocks([&](size_t index) { body(router.get_collective(index)); });
-      }
-      // A surplus message of the set-up would be received here.
-      EXPECT_THAT(
-          exchange_with_all(transport, std::vector<Bytes>(builder_count + 1, "step"), TrafficClass::kSetup),
-          testing::Each("step"));
-    });
-  }
-
-  void rebuild_blocks(const std::vector<BlockId>& blocks, uint32_t builder_count, bool is_cancelled = false) {
-    const SetupLog calls = SetupLog::parse_calls(logs_[random_() % GetParam()].value().serialize_calls());
-    std::vector payloads(blocks.size(), std::vector<Bytes>(GetParam()));
-    for (const BlockId block : blocks) {
-      logs_[block].reset();
-      results_[block].clear();
-    }
+  void build_alone(BlockId block, bool is_cancelled = false) {
+    std::vector<Bytes> payloads(GetParam());
     for (BlockId sender = 0; sender < GetParam(); ++sender) {
-      for (size_t index = 0; logs_[sender] && index < blocks.size(); ++index) {
-        logs_[sender].value().append_payloads(blocks[index], payloads[index][sender]);
-      }
+      logs_[sender].value().append_payloads(block, payloads[sender]);
     }
-    run_blocks(blocks.size(), builder_count, [&](BlockCollective& builders) {
-      const std::vector<Bytes>& own_payloads = payloads[builders.get_block()];
-      const BlockId block = blocks[builders.get_block()];
-      logs_[block] = calls.repeat_setup(
-          builders, blocks, std::vector<ByteView>(own_payloads.begin(), own_payloads.end()), is_cancelled,
-          [&](BlockCollective& view) { results_[block] = run_setup(view); });
-    });
+    payloads[block].clear();
+    results_[block].clear();
+    logs_[block] = logs_[random_() % GetParam()].value().copy_without_payloads().record_setup_alone(
+        block, std::vector<ByteView>(payloads.begin(), payloads.end()), is_cancelled,
+        [&](BlockCollective& view) { results_[block] = run_setup(view); });
   }
 
   std::vector<std::optional<SetupLog>> logs_{GetParam()};
@@ -103,37 +89,41 @@ class SetupLogTest : public testing::TestWithParam<uint32_t> {
 INSTANTIATE_TEST_SUITE_P(BlockCounts, SetupLogTest, testing::Values(5, 131));
 
 TEST_P(SetupLogTest, RebuiltBlocksReceiveWhatTheyDidAtFirst) {
-  build_all_blocks(GetParam());
+  start_generation(GetParam());
   const std::vector<std::vector<Bytes>> expected_results = results_;
   const uint32_t signature = logs_[0].value().compute_signature();
-  for (const uint32_t missing_count : {1U, 2U, 3U, GetParam() / 2, GetParam() - 1, 1U}) {
-    std::set<BlockId> blocks;
-    while (blocks.size() < missing_count) {
-      blocks.insert(random_() % GetParam());
+  for (const uint32_t partition_count : {GetParam(), 2U, 1U, GetParam() - 1}) {
+    for (int index = 0; index < 3; ++index) {
+      build_alone(random_() % GetParam());
     }
-    rebuild_blocks({blocks.begin(), blocks.end()}, /*builder_count=*/1 + random_() % missing_count);
+    EXPECT_EQ(results_, expected_results);
+    for (int index = 0; index < 3; ++index) {
+      const BlockId block = index == 0 ? 0 : random_() % GetParam();
+      logs_[block].reset();
+      results_[block].clear();
+    }
+    start_generation(partition_count);
     EXPECT_EQ(results_, expected_results);
     EXPECT_EQ(logs_[0].value().compute_signature(), signature);
   }
 }
 
 TEST_P(SetupLogTest, LogsWithAnotherRoundCountHaveAnotherSignature) {
-  build_all_blocks(GetParam());
+  start_generation(GetParam());
   const uint32_t signature = logs_[0].value().compute_signature();
   std::ranges::fill(logs_, std::nullopt);
-  build_all_blocks(1);
+  start_generation(1);
   EXPECT_NE(logs_[0].value().compute_signature(), signature);
 }
 
 TEST_P(SetupLogTest, LogsAboveTheLimitAreDiscarded) {
-  build_all_blocks(2, /*max_log_bytes=*/16);
+  start_generation(2, /*max_log_bytes=*/16);
   EXPECT_TRUE(std::ranges::none_of(logs_, &std::optional<SetupLog>::has_value));
 }
 
 TEST_P(SetupLogTest, CancelledSetupEnds) {
-  build_all_blocks(2);
-  EXPECT_THAT([&] { rebuild_blocks({1}, 1, /*is_cancelled=*/true); },
-              throws_error(ErrorCode::kAborted, "block 1"));
+  start_generation(2);
+  EXPECT_THAT([&] { build_alone(1, /*is_cancelled=*/true); }, throws_error(ErrorCode::kAborted, "block 1"));
 }
 
 }  // namespace

@@ -18,7 +18,6 @@
 #include "model/export.h"
 #include "model/pair_spec.h"
 #include "training/initial_architecture.h"
-#include "training/job_map.h"
 #include "training/job_settings.h"
 #include "training/model_state.h"
 #include "training/trainer.h"
@@ -61,6 +60,7 @@ void attach_replay_record(Submission& submission) {
   proto::ModelState state =
       parse_model_state(make_model_spec(submission.config, dataset), submission.initial_model_state);
   state.set_replay_record(submission.replay->record);
+  state.set_replay_maps_json(submission.replay->partition_maps.dump());
   submission.initial_model_state = serialize_message(state);
 }
 
@@ -105,7 +105,11 @@ int select_replay_worker_count(const Replay& replay, int requested_count) {
     return replay.worker_count;
   }
   const int block_count = static_cast<int>(parse_job_config(replay.settings).blocks);
-  if (block_count == 0) {
+  const bool has_fixed_blocks =
+      block_count > 0 && std::ranges::all_of(replay.partition_maps, [&](const nlohmann::json& map) {
+        return map.at("partition_count") == block_count;
+      });
+  if (!has_fixed_blocks) {
     throw CommandExit(kExitUsage, fmt::format("--workers is {}, but the replayed job had {}", requested_count,
                                               replay.worker_count));
   }
@@ -142,7 +146,7 @@ void SubmissionFlags::add_to_command(CLI::App& command) {
       ->excludes(initial_weights);
   command
       .add_option("--replay", replay_directory_,
-                  "Repeat the job of a run directory and compare the digest of every step")
+                  "Repeat the job of a run directory bit for bit, with its settings and block maps")
       ->type_name("RUN_DIR")
       ->excludes("--resume-from");
   job_flags_.add_to_command(command);
@@ -164,12 +168,9 @@ Submission SubmissionFlags::read_submission(const std::string& model_checksum) c
     const proto::Manifest& manifest = submission.checkpoint->manifest;
     settings = nlohmann::json::parse(manifest.config_json());
     if (worker_count_ == 0) {
-      // Without the setting, a job that has shrunk keeps its blocks only on one worker each.
-      const PartitionMap map = decode_partition_map(manifest.partition_map());
-      submission.worker_count = static_cast<int>(
-          settings.value("blocks", nlohmann::json()) == get_block_count(map) ? map.partition_count
-                                                                             : get_block_count(map));
+      submission.worker_count = static_cast<int>(manifest.partition_map().partition_count());
     }
+    submission.worker_count = std::max(submission.worker_count, count_replay_workers(*submission.checkpoint));
   }
   if (!replay_directory_.empty()) {
     restore_interrupted_results(replay_directory_);

@@ -12,6 +12,7 @@
 #include "common/api_condition.h"
 #include "common/checksum.h"
 #include "dataset/byte_source.h"
+#include "dataset/partition/partition_map_json.h"
 #include "training/model_state.h"
 
 namespace halograph {
@@ -89,8 +90,9 @@ void upload_pieces(ApiClient& client, const std::string& upload_id, const std::f
 }
 
 std::string upload_checkpoint(ApiClient& client, const StoredCheckpoint& checkpoint) {
-  std::string upload_id =
-      create_upload(client, "/v1/uploads?kind=checkpoint", checkpoint.manifest.SerializeAsString());
+  proto::Manifest manifest = checkpoint.manifest;
+  manifest.clear_replay_maps_json();
+  std::string upload_id = create_upload(client, "/v1/uploads?kind=checkpoint", manifest.SerializeAsString());
   upload_pieces(client, upload_id, checkpoint.directory, get_restorable_pieces(checkpoint.manifest));
   return upload_id;
 }
@@ -177,7 +179,12 @@ nlohmann::json make_submission_body(ApiClient& client, const Submission& submiss
     body["requires_latest_dataset"] = !submission.accepts_outdated_dataset && !submission.replay;
   }
   if (submission.replay) {
-    body["is_replay"] = true;
+    body["partition_maps"] =
+        select_replay_maps(submission.replay->partition_maps, /*first_step=*/0, kMaxSubmittedMapCount);
+  } else if (submission.checkpoint) {
+    if (nlohmann::json maps = list_remaining_replay_maps(*submission.checkpoint); !maps.empty()) {
+      body["partition_maps"] = std::move(maps);
+    }
   }
   if (submission.checkpoint) {
     require_valid_continuation(*submission.checkpoint, submission.config);

@@ -9,6 +9,7 @@
 #include "coordinator/api/piece_reader.h"
 #include "coordinator/leader/data_availability.h"
 #include "coordinator/leader/download_leases.h"
+#include "coordinator/leader/job_replay.h"
 
 namespace halograph {
 namespace {
@@ -119,6 +120,7 @@ ApiResponse handle_get_manifest(ApiCall& call) {
   call.access_state([&](ClusterState& state) {
     const Job& job = call.get_job(state);
     manifest = require_saved_manifest(job);
+    manifest.set_replay_maps_json(format_replay_maps(job));
   });
   return {.content_type = "application/octet-stream", .body = manifest.SerializeAsString()};
 }

@@ -55,7 +55,7 @@ void set_machine_draining(ClusterState& state, const std::string& machine, bool 
     machines.erase(std::ranges::find(machines, machine));
   }
   for (auto& [job_id, job] : state.jobs) {
-    job.next_change_time = std::min(job.next_change_time, state.now);
+    job.next_move_time = std::min(job.next_move_time, state.now);
     job.drain_error.clear();
     state.pending.outdated_job_ids.insert(job_id);
   }

@@ -5,6 +5,7 @@
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_views.h"
 #include "coordinator/leader/download_leases.h"
+#include "coordinator/leader/job_replay.h"
 
 namespace halograph {
 namespace {
@@ -35,6 +36,7 @@ ApiResponse handle_begin_download(ApiCall& call) {
           job.record.job_id(), get_job_state_name(job));
     }
     manifest = *get_saved_manifest(job);
+    manifest.set_replay_maps_json(format_replay_maps(job));
     proto::Download download = identify_download(call);
     download.mutable_checkpoint()->set_step(manifest.step());
     download.mutable_checkpoint()->set_generation(manifest.generation());

@@ -6,7 +6,6 @@
 #include <cmath>
 
 #include "coordinator/api/job_views.h"
-#include "coordinator/leader/membership_change.h"
 #include "coordinator/leader/metadata_replication.h"
 
 namespace halograph {
@@ -102,9 +101,8 @@ JobReason explain_job_state(const ClusterState& state, const Job& job) {
   if (has_final_manifest(job) && has_lasted(state, job.repair.start_time, kMaxUnexplainedDelay)) {
     return {"copying the final weights to further machines"};
   }
-  if (job.generation.change) {
-    return add_deadline(state, "moving: " + job.generation.change->description,
-                        {get_preparation_deadline(state, job), "the job continues from a checkpoint"});
+  if (job.generation.move) {
+    return {"moving: " + job.generation.move->cause};
   }
   if (job.generation.outage) {
     return {job.generation.outage->cause};

@@ -19,9 +19,10 @@
 #include "coordinator/api/planning_task.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
-#include "coordinator/leader/layout_planner.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/memory_accounting.h"
 #include "coordinator/leader/metadata_replication.h"
+#include "coordinator/leader/replay_segments.h"
 #include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/scheduling_state.h"
 #include "coordinator/leader/state_persistence.h"
@@ -58,7 +59,7 @@ struct Submission {
   JobConfig config;
   SchedulingSettings scheduling;
   std::string upload_id;
-  bool is_replay = false;
+  json partition_maps;
   std::string error_prefix;  // names a job of a sweep
   uint32_t sweep_index = 0;
 
@@ -74,6 +75,8 @@ struct Submission {
   SelectionMetric selection_metric;
   proto::Layout layout;
   bool has_custom_map = false;
+  Step first_segment_step = 0;
+  std::vector<proto::ReplaySegment> later_segments;
   std::vector<std::string> notes;
 
   std::string archive_marker_id;
@@ -114,7 +117,7 @@ Submission parse_submission(const ApiCall& call, json body) {
           .config = parse_job_config(config),
           .scheduling = scheduling,
           .upload_id = get_json_string(body, "initial_state_upload", kMaxNameBytes).value_or(""),
-          .is_replay = get_json_boolean(body, "is_replay").value_or(false)};
+          .partition_maps = body.value("partition_maps", json::array())};
 }
 
 std::vector<Submission> parse_submissions(const ApiCall& call, const SubmissionRequest& request) {
@@ -225,7 +228,7 @@ void plan_submission(const Dataset& dataset, Submission& submission, LayoutCache
     apply_uploaded_architecture(info, submission);
   }
   // A continuation and a replay have the settings of a job that was admitted.
-  if (!is_checkpoint_upload(submission) && !submission.is_replay) {
+  if (!is_checkpoint_upload(submission) && submission.partition_maps.empty()) {
     validate_exchange_settings(submission.config);
   }
   const bool requests_int16 = submission.config.precision == "int16";
@@ -258,7 +261,7 @@ void plan_submission(const Dataset& dataset, Submission& submission, LayoutCache
   submission.dataset_checksum = info.checksum;
   submission.selection_metric = get_selection_metric(make_model_spec(submission.config, info));
   // A continuation or a replay may be of a job that has outgrown its blocks, and an inference inherits them.
-  if (!is_checkpoint_upload(submission) && !submission.is_replay && submission.config.steps > 0) {
+  if (!is_checkpoint_upload(submission) && submission.partition_maps.empty() && submission.config.steps > 0) {
     require_block_per_worker(submission.config, submission.worker_count);
     if (submission.config.blocks == 0 && plan_automatic_blocks(dataset, submission, layouts)) {
       return;
@@ -266,16 +269,23 @@ void plan_submission(const Dataset& dataset, Submission& submission, LayoutCache
   }
   const PartitionMap& default_map =
       layouts.get_default_map(submission.predicted_config, submission.worker_count);
-  const PartitionMap saved_map = get_block_map(decode_partition_map(manifest.partition_map()));
-  const bool keeps_map = saved_map.partition_count == get_block_count(default_map) &&
-                         saved_map.shard_partitions.size() + 1 == info.shard_offsets.size();
-  const PartitionMap map =
-      keeps_map ? place_block_map(dataset, submission.predicted_config, saved_map, submission.worker_count)
-                : default_map;
   const proto::Piece* model_piece = find_piece(manifest, kModelPieceName);
-  submission.layout = submission.is_replay && model_piece != nullptr
-                          ? make_layout(dataset, submission.predicted_config, map, model_piece->byte_count())
-                          : layouts.plan_layout(submission.predicted_config, map);
+  if (const auto segments = plan_replay_segments(
+          submission.partition_maps, dataset, submission.predicted_config, submission.worker_count,
+          manifest.step(), model_piece != nullptr ? model_piece->byte_count() : 0);
+      !segments.empty()) {
+    submission.layout = segments.front().layout();
+    submission.first_segment_step = segments.front().first_step();
+    submission.later_segments.assign(segments.begin() + 1, segments.end());
+  } else {
+    const PartitionMap saved_map = get_block_map(decode_partition_map(manifest.partition_map()));
+    const bool keeps_map = saved_map.partition_count == get_block_count(default_map) &&
+                           saved_map.shard_partitions.size() + 1 == info.shard_offsets.size();
+    submission.layout = layouts.plan_layout(
+        submission.predicted_config,
+        keeps_map ? place_block_map(dataset, submission.predicted_config, saved_map, submission.worker_count)
+                  : default_map);
+  }
   submission.has_custom_map =
       !is_same_block_map(submission.layout.partition_map(), encode_partition_map(default_map));
 }
@@ -431,6 +441,9 @@ Job& accept_submission(ClusterState& state, const ApiCall& call, const Submissio
   record.set_requested_worker_count(submission.worker_count);
   *record.mutable_layout() = submission.layout;
   record.mutable_totals()->set_has_numerical_change(submission.has_custom_map);
+  record.set_is_replay(!submission.partition_maps.empty());
+  record.set_cache_rebuild_step(submission.first_segment_step);
+  record.mutable_replay_segments()->Add(submission.later_segments.begin(), submission.later_segments.end());
   set_job_config(state, job, submission.config);
   record.set_accepts_fewer_workers(is_short_job(job));
   enqueue_job(state, job, request_time);

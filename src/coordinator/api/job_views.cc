@@ -139,21 +139,27 @@ SelectionMetric get_job_metric(const Job& job) {
 }
 
 std::string_view get_job_state_name(const Job& job) {
-  const JobPhase phase = get_job_phase(job);
-  if (phase == JobPhase::kInactive) {
-    return job.record.state() == proto::JobRecord::SUCCEEDED ? "succeeded"
-           : job.record.state() == proto::JobRecord::FAILED  ? "failed"
-                                                             : "cancelled";
+  switch (job.record.state()) {
+    case proto::JobRecord::SUCCEEDED:
+      return "succeeded";
+    case proto::JobRecord::FAILED:
+      return "failed";
+    case proto::JobRecord::CANCELLED:
+      return "cancelled";
+    default:
+      break;
   }
   if (!job.stall_reason.empty()) {
     return "stalled";
   }
-  if (phase == JobPhase::kStarting && job.record.generation() == job.record.first_generation()) {
-    return "starting";
+  if (has_final_manifest(job) || (is_generation_training(job) && !job.generation.outage)) {
+    return "running";
   }
-  return phase == JobPhase::kQueued                                       ? "queued"
-         : phase == JobPhase::kStarting || phase == JobPhase::kRecovering ? "recovering"
-                                                                          : "running";
+  if (job.record.state() == proto::JobRecord::QUEUED) {
+    return "queued";
+  }
+  return job.record.generation() == job.record.first_generation() && !job.generation.outage ? "starting"
+                                                                                            : "recovering";
 }
 
 bool is_progress_confirmed(const Job& job) {
@@ -237,8 +243,7 @@ json format_partitions(const ClusterState& state, const Job& job) {
   json partitions = json::array();
   // A job that ended in the queue may have another layout than its last generation had.
   if (job.record.state() == proto::JobRecord::QUEUED ||
-      std::cmp_not_equal(job.generation.partitions.size(),
-                         job.record.layout().partition_map().partition_count())) {
+      std::cmp_not_equal(job.generation.partitions.size(), job.record.layout().relative_speeds_size())) {
     return partitions;
   }
   const Step job_step = compute_job_step(job).value_or(0);
@@ -249,7 +254,6 @@ json format_partitions(const ClusterState& state, const Job& job) {
     const proto::RunReport& report = status.report ? *status.report : proto::RunReport::default_instance();
     const proto::Member& member = job.record.members(static_cast<int>(partition)).member();
     const Worker* worker = find_worker(state, member.worker());
-    const size_t block_count = std::ranges::count(block_partitions, partition);
     const StragglerCause cause = job.generation.straggler_detector.get_cause(partition);
     partitions.push_back(
         {{"partition", partition},
@@ -266,9 +270,9 @@ json format_partitions(const ClusterState& state, const Job& job) {
                                            cause == StragglerCause::kCompute ? "compute" : "network")},
          {"work_share", report.moves_blocks()
                             ? report.work_share()
-                            : static_cast<double>(block_count * job.generation.partitions.size()) /
-                                  static_cast<double>(block_partitions.size())},
-         {"block_count", report.moves_blocks() ? report.block_count() : block_count},
+                            : job.record.layout().relative_speeds(static_cast<int>(partition))},
+         {"block_count",
+          report.moves_blocks() ? report.block_count() : std::ranges::count(block_partitions, partition)},
          {"is_unresponsive", is_partition_unresponsive(state, job, status)},
          {"report_age_seconds", convert_to_seconds(get_report_age(state, job, status))}});
   }

@@ -10,6 +10,7 @@
 #include "coordinator/api/planning_task.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/scheduling_state.h"
 #include "training/job_map.h"
@@ -38,6 +39,18 @@ struct Resumption {
   std::optional<proto::Manifest> unarchived_manifest;
 };
 
+void require_unchanged_replay(const Job& job, const Resumption& resumption) {
+  const uint32_t partition_count = job.record.layout().partition_map().partition_count();
+  if (resumption.config.learning_rate != job.config.learning_rate ||
+      (resumption.worker_count != partition_count &&
+       resumption.worker_count != job.record.requested_worker_count())) {
+    throw_error(
+        ErrorCode::kConflict,
+        "job {} is a replay, whose record determines its workers and learning rate; resume it without them",
+        job.record.job_id());
+  }
+}
+
 // Completes `resumption`, whose record gets the layout on which the job continues.
 Resumption plan_resumption(ApiCall& call, const Resumption& resumption) {
   return std::any_cast<Resumption>(run_planning_task(
@@ -47,15 +60,15 @@ Resumption plan_resumption(ApiCall& call, const Resumption& resumption) {
        roots = call.get_options().cluster.dataset_roots](DatasetTasks::Controls& controls) mutable {
         proto::JobRecord& record = request.record;
         proto::Layout& layout = *record.mutable_layout();
-        // Up to release 0.4.1, a map may be balanced for slow workers, which the job has no longer. A job of
-        // no steps has reserved no memory for training.
+        // The job gets other workers, so a map that was balanced for slow ones is of no use. A job of no
+        // steps has reserved no memory for training.
         const bool needs_layout =
             request.previous_config.steps == 0 ||
             layout.partition_map().partition_count() != request.worker_count ||
             std::ranges::any_of(layout.relative_speeds(), [](float speed) { return speed != 1; });
         const auto plan_layout = [&](const Dataset& dataset) {
           validate_job_for_dataset(request.config, dataset.get_info());
-          if (needs_layout) {
+          if (needs_layout && !is_replay(record)) {
             layout = make_layout(
                 dataset, request.predicted_config,
                 compute_job_map(dataset, request.config, request.worker_count, layout.partition_map()));
@@ -124,6 +137,9 @@ ApiResponse handle_resume_job(ApiCall& call) {
         .unarchived_manifest = archive_directory ? job.manifest : std::nullopt};
     resumption.predicted_config = predict_resolved_config(state, config, resumption.worker_count);
     resumption.record.set_dataset_location(dataset_location.value_or(job.record.dataset_location()));
+    if (is_replay(job.record)) {
+      require_unchanged_replay(job, resumption);
+    }
   });
   ApiResponse response = make_json_response({{"job_id", call.get_path_parameter(0)}});
   if (call.is_request_applied()) {
@@ -146,6 +162,9 @@ ApiResponse handle_resume_job(ApiCall& call) {
     require_unfinished_job_capacity(state, job.record.owner(), 1);
     if (job.record.generation() != record.generation()) {
       throw_error(ErrorCode::kConflict, "another request resumed job {} meanwhile", record.job_id());
+    }
+    if (config.steps > job.config.steps) {
+      clear_completed_replay(state, job);
     }
     if (config.threads != job.config.threads) {
       change_record(state, job).clear_has_automatic_threads();

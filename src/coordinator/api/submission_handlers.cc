@@ -100,7 +100,7 @@ ApiResponse make_submission_response(json reply, const SubmissionResult& result)
 ApiResponse handle_submit_job(ApiCall& call) {
   const json body =
       call.parse_json_body({"dataset", "dataset_checksum", "requires_latest_dataset", "workers", "name",
-                            "config", "initial_state_upload", "is_replay", "priority", "time_limit"});
+                            "config", "initial_state_upload", "partition_maps", "priority", "time_limit"});
   const SubmissionResult result =
       submit_jobs(call, {std::vector<json>(1, body), compute_checksum(body.dump())});
   return make_submission_response({{"job_id", result.job_ids.front()}}, result);
@@ -108,8 +108,8 @@ ApiResponse handle_submit_job(ApiCall& call) {
 
 ApiResponse handle_submit_sweep(ApiCall& call) {
   const json body = call.parse_json_body({"dataset", "dataset_checksum", "requires_latest_dataset", "workers",
-                                          "name", "config", "initial_state_upload", "is_replay", "priority",
-                                          "time_limit", "sweep", "jobs"});
+                                          "name", "config", "initial_state_upload", "partition_maps",
+                                          "priority", "time_limit", "sweep", "jobs"});
   SubmissionResult result;
   call.run_sweep([&] {
     result = submit_jobs(

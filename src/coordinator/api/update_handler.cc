@@ -5,6 +5,7 @@
 #include "coordinator/api/job_admission.h"
 #include "coordinator/api/job_views.h"
 #include "coordinator/api/planning_task.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/job_resize.h"
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/scheduling_state.h"
@@ -39,6 +40,10 @@ Job& get_updatable_job(ClusterState& state, const ApiCall& call, const JobUpdate
   }
   if (!update.worker_count) {
     return job;
+  }
+  if (is_replay(job.record)) {
+    throw_error(ErrorCode::kConflict, "job {} is a replay, whose record determines its workers",
+                job.record.job_id());
   }
   if (const size_t usable_count = ClusterCapacity(state).get_worker_count();
       std::cmp_greater(*update.worker_count, usable_count)) {

@@ -16,7 +16,8 @@ bool has_unsaved_steps(const Job& job) {
   return compute_leading_step(job) > std::max<Step>(get_saved_step(job), 0);
 }
 
-// After a lack of memory, a job tries to shrink once per grace period.
+// A synchronous job shrinks only once its grace period has expired. The wait time includes up to one
+// period of an earlier outage, so at least one more remains for that.
 bool may_shrink_to_survivors(const ClusterState& state, const Job& job) {
   const Outage& outage = *job.generation.outage;
   bool has_survivor = false;
@@ -70,7 +71,7 @@ void request_stop(ClusterState& state, Job& job, proto::Cancellation::Cause caus
   if (!job.record.has_cancellation()) {
     const Step step =
         is_job_pausing(job) ? job.record.requested_checkpoint_step() : request_checkpoint(state, job);
-    cancel_change(state, job);
+    cancel_move(state, job);
     change_record(state, job).mutable_cancellation()->set_step(step);
   }
   change_record(state, job).mutable_cancellation()->set_cause(cause);
@@ -141,7 +142,7 @@ void renew_pause_checkpoint(ClusterState& state, Job& job) {
 
 bool is_job_pausing(const Job& job) {
   return job.record.has_cancellation() ||
-         (job.generation.change && job.generation.change->stage == MembershipChange::Stage::kSaving);
+         (job.generation.move && job.generation.move->phase == Move::Phase::kSaving);
 }
 
 }  // namespace halograph

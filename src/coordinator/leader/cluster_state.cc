@@ -154,9 +154,9 @@ void mark_members_outdated(ClusterState& state, const Job& job) {
   for (const proto::JobMember& member : job.record.members()) {
     state.pending.outdated_workers.insert(member.member().worker());
   }
-  if (job.generation.change) {
-    state.pending.outdated_workers.insert(job.generation.change->workers.begin(),
-                                          job.generation.change->workers.end());
+  if (job.generation.move) {
+    state.pending.outdated_workers.insert(job.generation.move->workers.begin(),
+                                          job.generation.move->workers.end());
   }
 }
 

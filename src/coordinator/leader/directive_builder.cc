@@ -10,14 +10,13 @@
 #include "coordinator/leader/data_availability.h"
 #include "coordinator/leader/download_leases.h"
 #include "coordinator/leader/job_lifecycle.h"
-#include "coordinator/leader/member_capacity.h"
-#include "coordinator/leader/membership_change.h"
+#include "coordinator/leader/job_moves.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/network_cut.h"
 #include "coordinator/leader/recovery_cost.h"
 #include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/unsaved_commit.h"
-#include "coordinator/leader/worker_pool.h"
 #include "training/continuation.h"
 #include "training/job_map.h"
 
@@ -35,6 +34,8 @@ proto::Assignment make_assignment(const ClusterState& state, const Job& job, Gen
   assignment.set_job_id(job.record.job_id());
   assignment.set_generation(generation);
   assignment.set_partition(partition);
+  assignment.set_stop_step(get_replay_stop_step(job));
+  assignment.set_replay_end_step(get_replay_end_step(job));
   assignment.set_config_json(job.record.config_json());
   assignment.set_recomputes_activations(job.record.layout().recomputes_activations());
   assignment.set_has_diverged_states(job.record.has_diverged_states());
@@ -151,7 +152,6 @@ void add_run(const ClusterState& state, const Job& job, const Worker& worker, pr
   directive.set_checkpoint_cost_seconds(job.checkpoint_cost_seconds);
   directive.set_faults_per_second(estimate_fault_rate(state, job));
   directive.set_pause_at_checkpoint(is_job_pausing(job));
-  directive.set_awaits_handover(job.generation.awaits_handover && worker.is_shutting_down);
   directive.set_is_member_shutting_down(
       state.is_shutdown_checkpoint_pending &&
       std::ranges::any_of(job.record.members(), [&](const proto::JobMember& member) {
@@ -181,46 +181,28 @@ void add_run(const ClusterState& state, const Job& job, const Worker& worker, pr
     }
   }
   assignment.set_thread_count(job.record.members(static_cast<int>(partition)).thread_count());
+  assignment.set_replay_maps_json(job.generation.replay_maps_json);
   if (job.manifest) {
     add_restore_manifest(state, job, assignment);
   }
 }
 
-// The worker builds blocks from the logs of all members that it does not replace for their silence.
-proto::Assignment make_upcoming_assignment(const ClusterState& state, const Job& job, const Worker& worker,
-                                           PartitionId partition, const proto::Layout& layout) {
-  proto::Assignment assignment = make_assignment(state, job, job.record.generation() + 1, partition, layout);
-  if (!is_same_block_map(layout.partition_map(), job.record.layout().partition_map())) {
-    return assignment;
-  }
-  assignment.set_thread_count(
-      worker.partition ? job.record.members(static_cast<int>(*worker.partition)).thread_count()
-                       : choose_member_thread_count(job, compute_core_shares(state).at(worker.info.name())));
-  for (int index = 0; index < job.record.members_size(); ++index) {
-    if (job.generation.change || std::cmp_not_equal(index, partition)) {
-      assignment.add_setup_log_addresses(job.record.members(index).member().address());
-    }
-  }
-  return assignment;
-}
-
 void add_upcoming_assignment(const ClusterState& state, const Job& job, const Worker& worker,
                              proto::Directive& directive) {
-  const MembershipChange& change = *job.generation.change;
-  const auto entry = std::ranges::find(change.workers, worker.info.name());
-  if (entry != change.workers.end() && needs_preparation(job, worker)) {
+  const Move& move = *job.generation.move;
+  const auto entry = std::ranges::find(move.workers, worker.info.name());
+  if (entry != move.workers.end() && needs_move_preparation(job, worker)) {
     *directive.mutable_upcoming_assignment() =
-        make_upcoming_assignment(state, job, worker, entry - change.workers.begin(), change.layout);
+        make_assignment(state, job, job.record.generation() + 1, entry - move.workers.begin(), move.layout);
   }
 }
 
-void add_spare_prefetch(const ClusterState& state, const Job& job, const Worker& worker,
+void add_spare_prefetch(const ClusterState& state, const Job& job, PartitionId partition,
                         proto::Directive& directive) {
   // The job may have shrunk since the prefetch was planned.
-  if (const PartitionId partition = worker.prefetched_partition.second;
-      partition < job.record.layout().partition_map().partition_count()) {
+  if (partition < job.record.layout().partition_map().partition_count()) {
     *directive.mutable_upcoming_assignment() =
-        make_upcoming_assignment(state, job, worker, partition, job.record.layout());
+        make_assignment(state, job, job.record.generation() + 1, partition, job.record.layout());
   }
 }
 
@@ -386,12 +368,12 @@ proto::Directive build_directive(const ClusterState& state, const Worker& worker
     if (worker.partition) {
       add_run(state, job, worker, directive);
     }
-    if (job.generation.change) {
+    if (job.generation.move) {
       add_upcoming_assignment(state, job, worker, directive);
     }
-  } else if (const std::string& job_id = worker.prefetched_partition.first;
+  } else if (const auto& [job_id, partition] = worker.prefetched_partition;
              state.unfinished_job_ids.contains(job_id)) {
-    add_spare_prefetch(state, state.jobs.at(job_id), worker, directive);
+    add_spare_prefetch(state, state.jobs.at(job_id), partition, directive);
   }
   // Unfinished jobs come first, because the repair of finished ones can fill every directive for minutes.
   for (const bool is_unfinished : {true, false}) {

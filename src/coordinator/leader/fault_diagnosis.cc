@@ -7,7 +7,6 @@
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/link_diagnosis.h"
-#include "coordinator/leader/membership_change.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/unsaved_commit.h"
@@ -34,7 +33,7 @@ std::optional<Fault> find_failed_run(const Job& job, bool is_permanent) {
 }
 
 std::optional<Fault> find_missing_member(const ClusterState& state, const Job& job) {
-  const bool is_saving = is_shutdown_checkpoint_pending(state, job) || is_change_saved(job);
+  const bool is_saving = is_shutdown_checkpoint_pending(state, job);
   for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
     const Worker* worker = find_member_process(state, job, partition);
     const char* event = worker == nullptr                        ? "restarted"
@@ -160,7 +159,7 @@ void exclude_overdue_members(ClusterState& state, const Job& job) {
   }
   // Until the wait limit another suspect only changes places with a spare, since its link may be slow or its
   // peer at fault.
-  if (state.now >= get_wait_limit_time(state, job)) {
+  if (state.now >= get_wait_limit_time(state, job, get_running_partition_count(job) - 1)) {
     for (const BrokenLink& link : find_broken_links(state, job)) {
       exclude_member(link.suspect, describe_broken_link(job, link));
     }

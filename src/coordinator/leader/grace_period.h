@@ -18,7 +18,6 @@ class GracePeriod {
   // Machines that lost power together return one by one, so each worker's first arrival restarts the period.
   // Its later ones do not, or a worker that keeps restarting would extend it forever.
   void record_arrivals(const ClusterState& state);
-  bool has_arrivals() const { return restart_time_ > start_time_; }
 
   Instant get_expiry_time(const ClusterState& state) const;
   bool has_expired(const ClusterState& state) const;

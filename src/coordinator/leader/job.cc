@@ -9,31 +9,6 @@ bool is_job_unfinished(const Job& job) {
   return job.record.state() == proto::JobRecord::QUEUED || job.record.state() == proto::JobRecord::ACTIVE;
 }
 
-JobPhase get_job_phase(const Job& job) {
-  if (!is_job_unfinished(job)) {
-    return JobPhase::kInactive;
-  }
-  if (has_final_manifest(job)) {
-    return JobPhase::kFinishing;
-  }
-  if (job.record.state() == proto::JobRecord::QUEUED) {
-    return JobPhase::kQueued;
-  }
-  if (job.generation.outage) {
-    return JobPhase::kRecovering;
-  }
-  if (!is_generation_training(job)) {
-    return JobPhase::kStarting;
-  }
-  if (job.record.has_cancellation()) {
-    return JobPhase::kStopping;
-  }
-  const std::optional<MembershipChange>& change = job.generation.change;
-  return !change                                             ? JobPhase::kTraining
-         : change->stage == MembershipChange::Stage::kSaving ? JobPhase::kPausing
-                                                             : JobPhase::kPreparing;
-}
-
 Step get_committed_step(const Job& job) { return job.manifest ? job.manifest->step() : 0; }
 
 bool is_manifest_saved(const Job& job) {
@@ -113,14 +88,6 @@ bool is_survivor_step_expected(const Job& job) {
 
 const std::string& get_member_name(const Job& job, PartitionId partition) {
   return job.record.members(static_cast<int>(partition)).member().worker();
-}
-
-std::vector<std::string> list_member_names(const Job& job) {
-  std::vector<std::string> names;
-  for (const proto::JobMember& member : job.record.members()) {
-    names.push_back(member.member().worker());
-  }
-  return names;
 }
 
 bool is_same_partition_map(const proto::PartitionMap& left, const proto::PartitionMap& right) {

@@ -43,50 +43,28 @@ struct PartitionStatus {
   uint32_t target_retry_count = 0;
 };
 
-// What a job is doing, whether it is stalled or not. See get_job_phase.
-enum class JobPhase : uint8_t {
-  kQueued,
-  kStarting,  // The members of a generation load their blocks and restore its state.
-  kTraining,
-  kPreparing,   // It trains while a MembershipChange is planned and prepared.
-  kPausing,     // It saves the checkpoint from which that change continues.
-  kStopping,    // It saves one for a cancellation, a preemption or its time limit.
-  kRecovering,  // It has an Outage.
-  kFinishing,   // Its final checkpoint is committed.
-  kInactive,    // It has ended, or is an upload.
-};
-
-// Runs a job's blocks on other workers. See membership_change.h.
-struct MembershipChange {
-  enum class Cause : uint8_t {
-    kFault,      // The generation cannot continue, so the change is neither prepared nor saved.
-    kDeparture,  // Members are shutting down or on a draining machine.
-    kStraggler,
-    kGrowth,
-    kResize,
-    kQueue,  // Only the layout of a queued job changes.
-  };
-  enum class Stage : uint8_t {
+// A planned change of a job's workers or partition map.
+struct Move {
+  enum class Phase : uint8_t {
     kPlanning,   // The planner thread computes `layout`.
-    kPreparing,  // The workers load their new blocks.
-    kSaving,
+    kPreparing,  // The workers read their new shards while training continues.
+    kSaving,     // The job pauses at a checkpoint.
   };
 
-  Cause cause = Cause::kFault;
-  std::string description;
-  // By new partition. There are no targets if `layout` is given.
+  uint64_t sequence_number = 0;
+  std::string cause;
+  // The generation cannot continue, so the move starts from the latest checkpoint without preparation.
+  bool is_recovery = false;
+  // The checkpoint crosses a slow link, so the workers read their shards during it instead of before it.
+  bool has_slow_link = false;
+  Phase phase = Phase::kPlanning;
+  Instant phase_start_time;
+  // By new partition. There are no targets if the partition map stays.
   std::vector<std::string> workers;
   std::vector<PartitionTarget> targets;
-  proto::Layout layout;
-  // The members that are excluded for being slow.
+  // The members that leave because they are slow.
   std::set<std::string> stragglers;
-  // The checkpoint crosses a slow link, so the workers prepare during it instead of before it.
-  bool has_slow_link = false;
-
-  // apply_job_edits sets these.
-  uint64_t sequence_number = 0;
-  Stage stage = Stage::kPlanning;
-  Instant stage_start_time;
+  proto::Layout layout;
 };
 
 // A fault that keeps the job's generation from continuing.
@@ -114,8 +92,6 @@ struct WorkerRequest {
   bool can_shrink = false;
   Instant start_time;
   Status status = Status::kPending;
-
-  bool is_open() const { return status == Status::kPending || status == Status::kGranted; }
 };
 
 // The names of workers, by machine.
@@ -216,12 +192,14 @@ struct GenerationStatus {
   // Until which the commit and the save of one checkpoint, and the job's success, wait for further replicas.
   Instant further_replica_deadline = kNoDeadline;
   std::string divergence_error;  // of receipts that disagree
+  std::string replay_maps_json;  // for the archive's manifests
+  // For a replay's deferred segment: when the planner may be asked again, and why it could not read the
+  // dataset.
+  Instant next_segment_plan_time = Instant::min();
+  std::string segment_plan_error;
   std::optional<Outage> outage;
-  std::optional<MembershipChange> change;
+  std::optional<Move> move;
   std::optional<WorkerRequest> worker_request;
-  // Members that are shutting down continue to train. After a change for them has failed, no other follows.
-  bool awaits_handover = false;
-  bool has_failed_handover = false;
   std::set<std::pair<std::string, std::string>> failed_machine_pairs;  // that record_failed_links has counted
   StragglerDetector straggler_detector;
   // The latest step that the detector was given.
@@ -277,18 +255,20 @@ struct Job : DurableRecord<proto::JobRecord> {
   std::string stall_reason;
   WaitDeadline stall_deadline;
   StallLog stall_log;
+  // The end of the latest outage plus its wait time. The remainder counts towards the next outage, so that a
+  // series of short ones, as in a rolling restart, reaches the wait limit too.
+  Instant wait_expiry_time;
   FailureSeries failures;
   FailedPlacements failed_placements;
   NetworkCut network_cut;
   DatasetComparison dataset_comparison;
   // The highest that a partition reported at the latest commit.
   double checkpoint_cost_seconds = 0;
-  // Optional changes wait until then, for longer after each replacement of a straggler.
-  Instant next_change_time;
-  uint32_t replacement_count = 0;
-  // So many workers lacked the memory for the job's blocks, or 0. A change to as few computes one block for
-  // each.
-  size_t new_block_map_worker_count = 0;
+  // Optional moves wait until then, for longer after each one.
+  Instant next_move_time;
+  uint32_t recent_move_count = 0;
+  // By worker, at the latest such move. They are not stored.
+  std::map<std::string, SlowdownSource> slowdown_sources;
   SlowLink slow_link;
   // Why the members on a draining machine cannot move.
   std::string drain_error;
@@ -303,9 +283,6 @@ struct Job : DurableRecord<proto::JobRecord> {
 };
 
 bool is_job_unfinished(const Job& job);
-
-// It is a function of the record and the generation, so a new leader needs no transition to know it.
-JobPhase get_job_phase(const Job& job);
 
 // The step of the latest committed manifest, or 0.
 Step get_committed_step(const Job& job);
@@ -339,8 +316,6 @@ bool has_unsaved_survivor_step(const Job& job);
 bool is_survivor_step_expected(const Job& job);
 
 const std::string& get_member_name(const Job& job, PartitionId partition);
-
-std::vector<std::string> list_member_names(const Job& job);
 
 bool is_same_partition_map(const proto::PartitionMap& left, const proto::PartitionMap& right);
 

@@ -69,6 +69,7 @@ SplitEntry split_job_record(proto::JobRecord record) {
   fields.mutable_config_json()->swap(*record.mutable_config_json());
   writer.add_shared_segment(fields);
   fields.set_allocated_layout(record.release_layout());
+  fields.mutable_replay_segments()->Swap(record.mutable_replay_segments());
   writer.add_shared_segment(fields);
   fields.mutable_members()->Swap(record.mutable_members());
   writer.add_shared_segment(fields);

@@ -7,6 +7,7 @@
 #include "common/build_info.h"
 #include "common/byte_count.h"
 #include "common/error.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/member_capacity.h"
 #include "coordinator/leader/metadata_replication.h"
@@ -39,7 +40,7 @@ bool has_recently_lost_holder(const ClusterState& state, const Job& job, const p
   return std::ranges::any_of(piece.replicas(), [&](const proto::Replica& replica) {
     const Worker* worker = find_worker(state, replica.worker());
     return worker != nullptr && worker->status != WorkerStatus::kLive &&
-           !has_lasted(state, worker->status_time, compute_wait_limit(state, job));
+           !has_lasted(state, worker->status_time, compute_wait_limit(state, job, job.record.members_size()));
   });
 }
 
@@ -57,9 +58,12 @@ void record_numerical_changes(ClusterState& state, Job& job, const std::vector<s
   if (!is_same_block_map(map, job.record.layout().partition_map()) ||
       (has_checkpoint && !is_same_block_map(map, job.manifest->partition_map()))) {
     change_record(state, job).mutable_totals()->set_has_numerical_change(true);
-    add_job_event(state, job,
-                  fmt::format("{} workers get a new block map of {} blocks, which changes the digest",
-                              workers.size(), get_block_count(decode_partition_map(map))));
+    if (job.config.blocks > 0) {
+      add_job_event(
+          state, job,
+          fmt::format("with blocks={}, {} workers get a new block map of {} blocks, which changes the digest",
+                      job.config.blocks, workers.size(), get_block_count(decode_partition_map(map))));
+    }
     return;
   }
   const std::vector<PartitionId> previous_partitions =
@@ -151,9 +155,12 @@ RestorePlan plan_piece_restore(const ClusterState& state, const Job& job, const 
   if (!job.manifest) {
     return {};
   }
-  RestorePlan plan{.restores_caches =
-                       is_same_block_map(layout.partition_map(), job.manifest->partition_map())};
-  bool is_cache_lost = has_undeliverable_cache(job);
+  RestorePlan plan{
+      .restores_caches =
+          is_same_block_map(layout.partition_map(), job.manifest->partition_map()) &&
+          (job.manifest->step() == 0 || job.manifest->step() != job.record.cache_rebuild_step())};
+  const bool needs_caches = is_replay(job.record);
+  bool is_cache_lost = !needs_caches && has_undeliverable_cache(job);
   for (const proto::Piece& piece : job.manifest->pieces()) {
     const bool is_required = is_parameter_piece(piece);
     if ((!is_required && !(plan.restores_caches && is_cache_piece(piece))) ||
@@ -170,7 +177,8 @@ RestorePlan plan_piece_restore(const ClusterState& state, const Job& job, const 
                                 is_embeddings_piece(piece) ? "node embeddings" : "weights", piece.step())
                   : error};
     }
-    is_cache_lost |= absent_holders.empty() || !(may_wait || has_recently_lost_holder(state, job, piece));
+    is_cache_lost |=
+        absent_holders.empty() || !(may_wait || needs_caches || has_recently_lost_holder(state, job, piece));
     plan.error = error;
   }
   return is_cache_lost ? RestorePlan{} : plan;
@@ -181,7 +189,8 @@ std::string find_restore_error(const ClusterState& state, const Job& job) {
 }
 
 WaitDeadline make_cache_deadline(const ClusterState& state, const Job& job, Instant time) {
-  return {find_restore_error(state, job).empty() ? time : kNoDeadline, "the job rebuilds its caches"};
+  const bool can_rebuild = !is_replay(job.record) && find_restore_error(state, job).empty();
+  return {can_rebuild ? time : kNoDeadline, "the job rebuilds its caches"};
 }
 
 void start_generation(ClusterState& state, Job& job, const std::vector<std::string>& workers,
@@ -226,7 +235,6 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
   job.stall_reason.clear();
   job.stall_log = {};
   job.drain_error.clear();
-  job.new_block_map_worker_count = 0;
   job.queue_grace_period.reset();
   add_job_event(state, job,
                 fmt::format("generation {} starts at step {} on {} workers: {}", job.record.generation(),
@@ -239,7 +247,7 @@ void end_generation(ClusterState& state, Job& job) {
   if (!job.record.is_generation_running()) {
     return;
   }
-  cancel_change(state, job);
+  cancel_move(state, job);
   if (const std::optional<Step> step = compute_job_step(job)) {
     change_record(state, job).set_minimum_step(*step);
   } else {
@@ -271,7 +279,7 @@ void raise_generation(ClusterState& state, Job& job) {
 }
 
 void abort_generation(ClusterState& state, Job& job) {
-  cancel_change(state, job);
+  cancel_move(state, job);
   *change_record(state, job).mutable_totals()->mutable_statistics() = compute_job_statistics(job);
   raise_generation(state, job);
   std::optional<Outage> outage = std::move(job.generation.outage);
@@ -352,6 +360,7 @@ void finish_job(ClusterState& state, Job& job, proto::JobRecord::State final_sta
     // The saved model piece has the whole history, so the leader need not keep it in memory.
     job.history.clear();
     job.history_step = -1;
+    clear_completed_replay(state, job);
   }
   add_job_event(state, job,
                 final_state == proto::JobRecord::SUCCEEDED
@@ -391,18 +400,34 @@ void set_stall_reason(ClusterState& state, Job& job, const std::string& reason,
   add_job_event(state, job, reason.empty() ? "no longer stalled" : "stalled: " + reason);
 }
 
-void cancel_change(ClusterState& state, Job& job) {
-  if (!job.generation.change) {
+void begin_move(ClusterState& state, Job& job, Move move) {
+  for (const std::string& name : move.workers) {
+    state.workers.at(name).job_id = job.record.job_id();
+  }
+  move.sequence_number = take_sequence_number(state);
+  move.phase_start_time = state.now;
+  if (move.targets.empty()) {
+    move.phase = Move::Phase::kPreparing;
+  } else {
+    state.pending.layout_request_job_ids.push_back(job.record.job_id());
+  }
+  add_job_event(state, job, "preparing a move: " + move.cause);
+  job.generation.move = std::move(move);
+  mark_members_outdated(state, job);
+}
+
+void cancel_move(ClusterState& state, Job& job) {
+  if (!job.generation.move) {
     return;
   }
-  for (const std::string& name : job.generation.change->workers) {
+  for (const std::string& name : job.generation.move->workers) {
     Worker* worker = find_worker(state, name);
     if (worker != nullptr && worker->job_id == job.record.job_id() && !worker->partition) {
       worker->job_id.clear();
     }
   }
   mark_members_outdated(state, job);
-  job.generation.change.reset();
+  job.generation.move.reset();
   state.pending.is_schedule_outdated = true;
 }
 
@@ -412,16 +437,6 @@ const Worker* find_member_process(const ClusterState& state, const Job& job, Par
   const bool is_same_process = worker != nullptr && worker->info.incarnation() == member.incarnation() &&
                                worker->job_id == job.record.job_id();
   return is_same_process ? worker : nullptr;
-}
-
-bool has_live_member(const ClusterState& state, const Job& job) {
-  for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
-    const Worker* worker = find_member_process(state, job, partition);
-    if (worker != nullptr && worker->status == WorkerStatus::kLive) {
-      return true;
-    }
-  }
-  return false;
 }
 
 bool has_recent_report(const ClusterState& state, const Job& job, PartitionId partition) {

@@ -15,8 +15,8 @@ struct RestorePlan {
   bool restores_caches = false;
 };
 
-// A cache whose holders may still return is an error with `may_wait`, and for the wait limit after their
-// loss. Otherwise the caches are rebuilt, as they are if live holders have failed to deliver one.
+// A cache whose holders may still return is an error with `may_wait`, for the wait limit after their loss,
+// and in a replay. Otherwise the caches are rebuilt, as they are if live holders have failed to deliver one.
 RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto::Layout& layout,
                          bool may_wait);
 
@@ -33,8 +33,7 @@ WaitDeadline make_cache_deadline(const ClusterState& state, const Job& job, Inst
 
 // Raises the generation and gives partition p of `layout` to workers[p], which is live and either idle or
 // the job's own. The same transaction fixes the manifest to restore, because receipts of the previous
-// generation are refused from here on. It destroys the job's membership change, so `workers` must not be that
-// one's.
+// generation are refused from here on. It destroys the job's move, so `workers` must not be that move's.
 void start_generation(ClusterState& state, Job& job, const std::vector<std::string>& workers,
                       proto::Layout layout, bool restores_caches, const std::string& cause);
 
@@ -66,14 +65,14 @@ Step request_checkpoint(ClusterState& state, Job& job);
 void set_stall_reason(ClusterState& state, Job& job, const std::string& reason,
                       const WaitDeadline& deadline = {});
 
-// Frees the workers that the job's membership change reserved, if it has one.
-void cancel_change(ClusterState& state, Job& job);
+// Reserves the move's workers and, if it has targets, asks the planner thread for its layout.
+void begin_move(ClusterState& state, Job& job, Move move);
+
+// Frees the workers that the job's move reserved, if it has one.
+void cancel_move(ClusterState& state, Job& job);
 
 // The worker process that was given `partition`, whatever its status, or null if it has been replaced.
 const Worker* find_member_process(const ClusterState& state, const Job& job, PartitionId partition);
-
-// Whether any of those processes is live.
-bool has_live_member(const ClusterState& state, const Job& job);
 
 // Whether that process has reported within Timeouts::report.
 bool has_recent_report(const ClusterState& state, const Job& job, PartitionId partition);

@@ -11,20 +11,21 @@ namespace {
 uint32_t get_partition_count(const proto::Layout& layout) { return layout.partition_map().partition_count(); }
 
 bool can_begin_resize(const ClusterState& state, const Job& job) {
-  return job.record.scheduling().has_requested_layout() && get_job_phase(job) == JobPhase::kTraining &&
-         compute_job_step(job) && job.stall_reason.empty() && state.now >= job.next_change_time;
+  return job.record.scheduling().has_requested_layout() && is_generation_training(job) &&
+         compute_job_step(job) && !job.generation.outage && !job.generation.move &&
+         !job.record.has_cancellation() && job.stall_reason.empty() && state.now >= job.next_move_time;
 }
 
 }  // namespace
 
 void request_resize(ClusterState& state, Job& job, const proto::Layout& layout) {
-  cancel_change(state, job);
+  cancel_move(state, job);
   if (get_partition_count(layout) > get_partition_count(get_target_layout(job))) {
     change_record(state, job).clear_overtake_count();  // The reservation was for fewer workers.
   }
   change_record(state, job).set_requested_worker_count(get_partition_count(layout));
   *change_record(state, job).mutable_scheduling()->mutable_requested_layout() = layout;
-  job.next_change_time = std::min(job.next_change_time, state.now);
+  job.next_move_time = std::min(job.next_move_time, state.now);
   advance_resize(state, job);
   state.pending.is_schedule_outdated = true;
   mark_job_changed(state, job);
@@ -40,12 +41,12 @@ void advance_resize(ClusterState& state, Job& job) {
       is_job_unfinished(job) && !has_final_manifest(job) && requested_count != present_count;
   if (is_needed && job.record.state() != proto::JobRecord::QUEUED) {
     if (requested_count < present_count && can_begin_resize(state, job)) {
-      apply_job_edits(state, job, plan_resize(state, job));
+      try_begin_resize(state, job);
     }
     return;
   }
   if (is_needed) {
-    cancel_change(state, job);
+    cancel_move(state, job);
     *change_record(state, job).mutable_layout() = get_target_layout(job);
     state.pending.is_schedule_outdated = true;
   }
@@ -60,17 +61,17 @@ size_t count_workers_to_add(const ClusterState& state, const Job& job) {
              : 0;
 }
 
-JobEdits plan_resize(const ClusterState& state, const Job& job) {
+bool try_begin_resize(ClusterState& state, Job& job) {
   const proto::Layout& layout = get_target_layout(job);
   std::vector<std::string> workers = select_requested_workers(state, job);
   if (workers.empty()) {
-    return {};
+    return false;
   }
-  return {job_edit::BeginChange{
-      {.cause = MembershipChange::Cause::kResize,
-       .description = fmt::format("an update asked for {} workers", get_partition_count(layout)),
-       .workers = std::move(workers),
-       .layout = layout}}};
+  begin_move(state, job,
+             {.cause = fmt::format("an update asked for {} workers", get_partition_count(layout)),
+              .workers = std::move(workers),
+              .layout = layout});
+  return true;
 }
 
 std::vector<std::string> select_requested_workers(const ClusterState& state, const Job& job) {

@@ -2,7 +2,7 @@
 // recovery and a preemption.
 #pragma once
 
-#include "coordinator/leader/job_edit.h"
+#include "coordinator/leader/cluster_state.h"
 
 namespace halograph {
 
@@ -15,8 +15,8 @@ void advance_resize(ClusterState& state, Job& job);
 // How many more workers a running job could take now for its requested layout.
 size_t count_workers_to_add(const ClusterState& state, const Job& job);
 
-// The change to the requested layout, unless the job's and the idle workers cannot hold it.
-JobEdits plan_resize(const ClusterState& state, const Job& job);
+// Begins the move to the requested layout. Returns false if the job's and the idle workers cannot hold it.
+bool try_begin_resize(ClusterState& state, Job& job);
 
 // Workers for the requested layout, from the job's and the idle ones. Empty without a request, or if too few.
 std::vector<std::string> select_requested_workers(const ClusterState& state, const Job& job);

@@ -36,6 +36,7 @@ proto::RunStatistics combine_partitions(const std::vector<PartitionStatus>& part
   proto::RunStatistics total;
   std::vector<double> medians;
   std::vector<double> percentiles;
+  std::vector<double> first_step_times;
   for (const PartitionStatus& partition : partitions) {
     if (!partition.report) {
       continue;
@@ -50,9 +51,12 @@ proto::RunStatistics combine_partitions(const std::vector<PartitionStatus>& part
     }
     medians.push_back(part.step_seconds_median());
     percentiles.push_back(part.step_seconds_p99());
+    first_step_times.push_back(part.first_fresh_step_seconds());
   }
   total.set_step_seconds_median(compute_median(medians));
   total.set_step_seconds_p99(compute_median(percentiles));
+  // The partition that started last waited for no other.
+  total.set_first_fresh_step_seconds(first_step_times.empty() ? 0 : std::ranges::min(first_step_times));
   return total;
 }
 
@@ -70,6 +74,9 @@ proto::RunStatistics compute_job_statistics(const Job& job) {
     total.set_step_seconds_median(part.step_seconds_median());
   }
   total.set_step_seconds_p99(std::max(total.step_seconds_p99(), part.step_seconds_p99()));
+  if (part.first_fresh_step_seconds() > 0) {
+    total.set_first_fresh_step_seconds(part.first_fresh_step_seconds());
+  }
   total.set_stale_step_count(total.stale_step_count() + part.stale_step_count());
   total.set_fresh_step_count(total.fresh_step_count() + part.fresh_step_count());
   for (const auto& [phase, seconds] : part.phase_seconds()) {

@@ -11,10 +11,10 @@
 #include "coordinator/leader/holder_selection.h"
 #include "coordinator/leader/job_failures.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/job_moves.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/job_resize.h"
 #include "coordinator/leader/link_diagnosis.h"
-#include "coordinator/leader/membership_change.h"
-#include "coordinator/leader/membership_policy.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/preemption.h"
 #include "coordinator/leader/recovery_cost.h"
@@ -30,14 +30,15 @@ namespace halograph {
 namespace {
 
 void begin_outage(ClusterState& state, Job& job, const Fault& fault) {
-  cancel_change(state, job);
-  apply_job_edits(state, job, {job_edit::SetWorkerRequest{}, job_edit::SetHandover{false}});
+  cancel_move(state, job);
+  job.generation.worker_request.reset();
   const PartitionStatus& status = job.generation.partitions[fault.partition];
   const Instant stop_time = status.report ? status.report_time : state.now;
   job.generation.outage =
-      Outage{.cause = fault.cause, .grace_period = GracePeriod(state, state.now - stop_time)};
+      Outage{.cause = fault.cause,
+             .grace_period = GracePeriod(state, std::max(state.now, job.wait_expiry_time) - stop_time)};
   const bool is_failed_run = fault.kind == Fault::Kind::kFailedRun;
-  job.next_change_time = std::min(job.next_change_time, state.now);
+  job.next_move_time = std::min(job.next_move_time, state.now);
   add_job_event(state, job, fault.cause);
   const bool is_inherited = job.record.has_outage();
   change_record(state, job).set_has_outage(true);
@@ -116,7 +117,7 @@ std::vector<std::string> choose_recovery_workers(const ClusterState& state, cons
     const Worker* worker = find_worker(state, get_member_name(job, partition));
     if (worker != nullptr && worker->status == WorkerStatus::kLive && !worker->is_shutting_down &&
         worker->job_id == job.record.job_id() && !worker->faults.is_excluded &&
-        is_worker_compatible(*worker, job)) {
+        can_run_partition(*worker, job, partition)) {
       workers[partition] = worker->info.name();
     }
   }
@@ -151,20 +152,27 @@ bool release_workers_if_needed(ClusterState& state, Job& job) {
   return true;
 }
 
-void restart_generation(ClusterState& state, Job& job, const MembershipChange& change) {
-  const Instant limit_time = get_wait_limit_time(state, job);
-  const RestorePlan plan = plan_restore(state, job, change.layout, /*may_wait=*/state.now < limit_time);
+void restart_generation(ClusterState& state, Job& job, const std::vector<std::string>& workers,
+                        proto::Layout layout, const std::string& cause) {
+  const Instant limit_time = get_wait_limit_time(state, job, workers.size());
+  const RestorePlan plan = plan_restore(state, job, layout, /*may_wait=*/state.now < limit_time);
   if (!plan.error.empty()) {
-    set_stall_reason(state, job, change.description + "; " + plan.error,
-                     make_cache_deadline(state, job, limit_time));
+    set_stall_reason(state, job, cause + "; " + plan.error, make_cache_deadline(state, job, limit_time));
     release_workers_if_needed(state, job);
-  } else if (const std::string reason = find_memory_delay(state, job, change.workers, change.layout);
-             !reason.empty()) {
-    job.generation.outage->memory_delay = reason;
-    set_stall_reason(state, job, change.description + "; " + reason);
-  } else {
-    apply_job_edits(state, job, {job_edit::CompleteChange{change, plan.restores_caches}});
+    return;
   }
+  if (const std::string reason = find_memory_delay(state, job, workers, layout); !reason.empty()) {
+    job.generation.outage->memory_delay = reason;
+    set_stall_reason(state, job, cause + "; " + reason);
+    return;
+  }
+  proto::JobTotals& totals = *change_record(state, job).mutable_totals();
+  totals.set_recovery_count(totals.recovery_count() + 1);
+  if (!is_same_partition_map(layout.partition_map(), job.record.layout().partition_map())) {
+    totals.set_rebalance_count(totals.rebalance_count() + 1);
+  }
+  record_broken_links(state, job, workers);
+  start_generation(state, job, workers, std::move(layout), plan.restores_caches, cause);
 }
 
 std::string describe_incompatible_worker(const ClusterState& state, const Job& job) {
@@ -177,9 +185,9 @@ std::string describe_incompatible_worker(const ClusterState& state, const Job& j
   return "";
 }
 
-// Returns the job's request for workers, if it makes one.
-std::optional<WorkerRequest> wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
-                                              const std::vector<std::string>& workers) {
+void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
+                      const std::vector<std::string>& workers,
+                      const std::optional<WorkerRequest>& previous_request) {
   const Outage& outage = *job.generation.outage;
   const size_t vacancy_count = std::ranges::count(workers, "");
   const Worker* worker = find_worker(state, get_member_name(job, fault.partition));
@@ -194,56 +202,53 @@ std::optional<WorkerRequest> wait_for_workers(ClusterState& state, Job& job, con
   }
   const bool may_shrink = job.config.rebalance && vacancy_count < workers.size() && restore_error.empty();
   const bool needs_all_workers = !may_shrink || !outage.shrink_error.empty();
-  const Instant continuation_time = get_continuation_time(state, job);
+  const Instant continuation_time = get_continuation_time(state, job, workers.size() - vacancy_count);
   set_stall_reason(state, job, reason + describe_incompatible_worker(state, job),
-                   !needs_all_workers ? WaitDeadline{std::max(continuation_time, job.next_change_time),
-                                                     "the job preempts another or continues on fewer workers"}
-                   : may_shrink && job.new_block_map_worker_count > 0
-                       ? WaitDeadline{job.next_change_time, "the job tries a new block map"}
-                       : WaitDeadline{});
+                   {needs_all_workers ? kNoDeadline : std::max(continuation_time, job.next_move_time),
+                    "the job preempts another or continues on fewer workers"});
   if (needs_all_workers) {
     readmit_workers(state, job, vacancy_count);
   }
   const bool has_waited = state.now >= continuation_time;
-  std::optional<WorkerRequest> request;
-  if (has_waited && restore_error.empty()) {
-    request = make_worker_request(state, job, workers, !needs_all_workers);
-  }
-  if (request && request->is_open()) {
-    return request;
+  if (has_waited && restore_error.empty() &&
+      request_workers(state, job, workers, !needs_all_workers, previous_request)) {
+    return;
   }
   if (needs_all_workers && release_workers_if_needed(state, job)) {
-    return std::nullopt;
+    return;
   }
-  if (!may_shrink || !has_waited || state.now < job.next_change_time) {
-    return request;
+  if (may_shrink && has_waited && state.now >= job.next_move_time) {
+    job.generation.worker_request.reset();
+    Move move = make_shrinking_move(job, workers);
+    move.cause = fmt::format("{}; continuing on {} workers", cause, move.workers.size());
+    move.is_recovery = true;
+    begin_move(state, job, std::move(move));
   }
-  apply_job_edits(
-      state, job,
-      {job_edit::BeginChange{make_membership_change(
-          job, MembershipChange::Cause::kFault,
-          fmt::format("{}; continuing on {} workers", cause, workers.size() - vacancy_count), workers)}});
-  return std::nullopt;
 }
 
 // A job that cannot shrink repeats a failed link only if no preemption gives it other workers. The scheduler
-// decides that at once. Returns the request for which the job waits, if any.
-std::optional<WorkerRequest> wait_for_reachable_workers(ClusterState& state, Job& job,
-                                                        const std::vector<std::string>& workers) {
-  if (!has_spare_behind_failed_link(state, job, workers) || !find_restore_error(state, job).empty()) {
-    return std::nullopt;
+// decides that at once.
+bool wait_for_reachable_workers(ClusterState& state, Job& job, const std::vector<std::string>& workers,
+                                const std::optional<WorkerRequest>& previous_request) {
+  if (!has_spare_behind_failed_link(state, job, workers) || !find_restore_error(state, job).empty() ||
+      !request_workers(state, job, workers, /*can_shrink=*/false, previous_request)) {
+    return false;
   }
-  const WorkerRequest request = make_worker_request(state, job, workers, /*can_shrink=*/false);
-  if (request.status == WorkerRequest::Status::kGranted) {
+  if (job.generation.worker_request->status == WorkerRequest::Status::kGranted) {
     set_stall_reason(state, job, job.generation.outage->cause + "; the idle workers are behind broken links");
   }
-  return request;
+  return true;
 }
 
-// Returns the job's request for workers, if it makes one.
-std::optional<WorkerRequest> recover_job(ClusterState& state, Job& job, const Fault& fault) {
+void recover_job(ClusterState& state, Job& job, const Fault& fault) {
+  const std::optional<WorkerRequest> previous_request = std::exchange(job.generation.worker_request, {});
   job.generation.outage->memory_delay.clear();
-  job.generation.outage->grace_period.record_arrivals(state);
+  GracePeriod& grace_period = job.generation.outage->grace_period;
+  // The return of a worker restarts the period, but the wait until then still counts towards the next outage.
+  job.wait_expiry_time =
+      std::max(job.wait_expiry_time,
+               state.now + std::min(grace_period.get_wait_time(state), get_timeouts(state).grace_period));
+  grace_period.record_arrivals(state);
   attribute_common_crash(state, job);
   if (is_generation_unobservable(state, job)) {
     abort_generation(state, job);
@@ -254,40 +259,34 @@ std::optional<WorkerRequest> recover_job(ClusterState& state, Job& job, const Fa
       state.now - get_timeouts(state).common_event < job.generation.partitions[fault.partition].failure_time;
   if (is_error_recent || has_unconfirmed_member(state, job)) {
     set_stall_reason(state, job, "");
-    return std::nullopt;
+    return;
   }
-  if (job.generation.change && !are_change_workers_available(state, job)) {
-    cancel_change(state, job);
+  if (job.generation.move && !are_move_workers_available(state, job)) {
+    cancel_move(state, job);
   }
   record_failed_links(state, job);
   const std::vector<std::string> workers = choose_recovery_workers(state, job, fault);
-  const std::string cause = job.generation.outage->cause;
+  const std::optional<Move> move = job.generation.move;
   if (std::ranges::count(workers, "") == 0) {
-    const std::optional<WorkerRequest> request = wait_for_reachable_workers(state, job, workers);
-    if (!request || !request->is_open()) {
-      restart_generation(state, job,
-                         make_membership_change(job, MembershipChange::Cause::kFault, cause, workers));
+    if (!wait_for_reachable_workers(state, job, workers, previous_request)) {
+      restart_generation(state, job, workers, job.record.layout(), std::string(job.generation.outage->cause));
     }
-    return request;
+  } else if (const auto requested_workers = select_requested_workers(state, job);
+             !requested_workers.empty()) {
+    restart_generation(state, job, requested_workers, get_target_layout(job),
+                       fmt::format("{}; an update asked for {} workers", job.generation.outage->cause,
+                                   requested_workers.size()));
+  } else if (!move) {
+    wait_for_workers(state, job, fault, workers, previous_request);
+  } else if (move->phase != Move::Phase::kPlanning) {
+    restart_generation(state, job, move->workers, move->layout, move->cause);
   }
-  if (const auto requested_workers = select_requested_workers(state, job); !requested_workers.empty()) {
-    restart_generation(
-        state, job,
-        {.description = fmt::format("{}; an update asked for {} workers", cause, requested_workers.size()),
-         .workers = requested_workers,
-         .layout = get_target_layout(job)});
-  } else if (!job.generation.change) {
-    return wait_for_workers(state, job, fault, workers);
-  } else if (job.generation.change->stage != MembershipChange::Stage::kPlanning) {
-    restart_generation(state, job, MembershipChange(*job.generation.change));
-  }
-  return std::nullopt;
 }
 
 void continue_job(ClusterState& state, Job& job) {
   GenerationStatus& generation = job.generation;
   if (generation.outage) {
-    cancel_change(state, job);
+    cancel_move(state, job);
     generation.outage.reset();
     generation.worker_request.reset();
     change_record(state, job).set_has_outage(false);
@@ -300,9 +299,10 @@ void continue_job(ClusterState& state, Job& job) {
       add_job_event(state, job, fmt::format("training after {:.3f} s of loading and setup", seconds));
     }
   }
-  set_stall_reason(state, job, diagnose_storage(state, job));
-  apply_job_edits(state, job, plan_next_stage(state, job));
-  apply_job_edits(state, job, plan_departures(state, job));
+  set_stall_reason(
+      state, job,
+      generation.segment_plan_error.empty() ? diagnose_storage(state, job) : generation.segment_plan_error);
+  advance_move(state, job);
 }
 
 }  // namespace
@@ -316,6 +316,9 @@ void supervise_job(ClusterState& state, Job& job) {
     return;
   }
   exclude_overdue_members(state, job);
+  if (advance_replay(state, job)) {
+    return;
+  }
   std::optional<Fault> fault = diagnose_fault(state, job);
   if (!fault && is_generation_unobservable(state, job)) {
     fault = Fault{fmt::format("generation {} could not start", job.record.generation())};
@@ -329,13 +332,14 @@ void supervise_job(ClusterState& state, Job& job) {
   } else {
     job.generation.outage ? attribute_failed_runs(state, job) : begin_outage(state, job, *fault);
     if (job.record.is_generation_running()) {
-      const std::optional<WorkerRequest> request = recover_job(state, job, *fault);
-      apply_job_edits(state, job,
-                      {job_edit::SetWorkerRequest{job.generation.outage ? request : std::nullopt}});
+      recover_job(state, job, *fault);
     }
   }
   if (job.record.is_generation_running()) {
     update_replica_targets(state, job);
+    if (!job.config.archive_directory.empty() && job.generation.replay_maps_json.empty()) {
+      job.generation.replay_maps_json = format_replay_maps(job);
+    }
   }
 }
 

@@ -14,6 +14,35 @@
 namespace halograph {
 namespace {
 
+// The initial map is chosen if it moves at most this many times as many shards.
+constexpr size_t kMaxMovedShardRatio = 2;
+
+size_t count_moved_shards(const PartitionMap& previous, const PartitionMap& map,
+                          std::span<const PartitionTarget> targets) {
+  size_t shard_count = 0;
+  for (size_t shard = 0; shard < map.shard_partitions.size(); ++shard) {
+    shard_count +=
+        targets[map.shard_partitions[shard]].previous_partition != previous.shard_partitions[shard];
+  }
+  return shard_count;
+}
+
+// Each incremental change cuts more edges, so equally fast workers return to a job's initial map.
+PartitionMap choose_partition_map(const Dataset& dataset, const PartitionMap& previous,
+                                  std::span<const PartitionTarget> targets, bool splits_hubs) {
+  PartitionMap incremental_map = rebalance_partition_map(dataset, previous, targets, splits_hubs);
+  if (targets.size() < previous.partition_count ||
+      std::ranges::any_of(targets,
+                          [](const PartitionTarget& target) { return target.relative_speed != 1; })) {
+    return incremental_map;
+  }
+  PartitionMap initial_map = compute_partition_map(dataset, targets.size(), splits_hubs);
+  return count_moved_shards(previous, initial_map, targets) <=
+                 kMaxMovedShardRatio * count_moved_shards(previous, incremental_map, targets)
+             ? initial_map
+             : incremental_map;
+}
+
 std::vector<PartitionSize> estimate_sizes_with_pairs(const Dataset& dataset, const JobConfig& config,
                                                      const PartitionMap& map) {
   std::vector<PartitionSize> sizes = estimate_partition_sizes(dataset, map, is_linear_in_neighbors(config));
@@ -35,13 +64,14 @@ MapSizes estimate_map_sizes(const Dataset& dataset, const JobConfig& config, con
 }
 
 proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const PartitionMap& map,
-                          uint64_t replay_state_bytes) {
-  return make_layout(dataset.get_info(), config, map, estimate_map_sizes(dataset, config, map),
+                          std::span<const PartitionTarget> targets, uint64_t replay_state_bytes) {
+  return make_layout(dataset.get_info(), config, map, estimate_map_sizes(dataset, config, map), targets,
                      replay_state_bytes);
 }
 
 proto::Layout make_layout(const DatasetInfo& info, const JobConfig& config, const PartitionMap& map,
-                          const MapSizes& sizes, uint64_t replay_state_bytes) {
+                          const MapSizes& sizes, std::span<const PartitionTarget> targets,
+                          uint64_t replay_state_bytes) {
   proto::Layout layout;
   layout.set_replay_state_bytes(replay_state_bytes);
   layout.set_version(std::string(get_version()));
@@ -68,6 +98,7 @@ proto::Layout make_layout(const DatasetInfo& info, const JobConfig& config, cons
     layout.set_multiply_adds_per_step(layout.multiply_adds_per_step() + estimate.multiply_adds_per_step);
     layout.set_multiply_adds_per_evaluation(layout.multiply_adds_per_evaluation() +
                                             estimate.multiply_adds_per_evaluation);
+    layout.add_relative_speeds(targets.empty() ? 1 : static_cast<float>(targets[partition].relative_speed));
     if (const size_t block_count = std::ranges::count(map.block_partitions, partition); block_count > 0) {
       layout.set_block_memory_bytes(
           std::max(layout.block_memory_bytes(), estimate.reserved_memory_bytes / block_count));
@@ -99,9 +130,9 @@ bool is_dataset_read_error(const Error& error) {
          error.get_code() == ErrorCode::kNotFound;
 }
 
-LayoutResult plan_change_layout(const CoordinatorEnvironment& environment, const proto::JobRecord& record,
-                                const JobConfig& config, std::span<const PartitionTarget> targets,
-                                bool needs_new_block_map, const std::vector<std::string>& dataset_roots) {
+LayoutResult plan_move_layout(const CoordinatorEnvironment& environment, const proto::JobRecord& record,
+                              const JobConfig& config, std::span<const PartitionTarget> targets,
+                              const std::vector<std::string>& dataset_roots) {
   std::unique_ptr<Dataset> dataset;
   try {
     dataset = environment.open_dataset(
@@ -110,13 +141,13 @@ LayoutResult plan_change_layout(const CoordinatorEnvironment& environment, const
     if (targets.empty()) {
       return {make_layout(*dataset,
                           resolve_job_config(config, static_cast<int>(record.layout().thread_count())),
-                          previous, record.layout().replay_state_bytes())};
+                          previous, /*targets=*/{}, record.layout().replay_state_bytes())};
     }
-    const bool keeps_blocks = !needs_new_block_map && targets.size() <= get_block_count(previous);
-    return {make_layout(*dataset, config,
-                        keeps_blocks ? move_blocks(*dataset, config, previous, targets)
-                                     : compute_job_map(*dataset, config, targets.size()),
-                        record.layout().replay_state_bytes())};
+    const PartitionMap map =
+        keeps_block_map(config, record.layout().partition_map(), targets.size())
+            ? move_blocks(*dataset, config, previous, targets)
+            : choose_partition_map(*dataset, previous, targets, is_linear_in_neighbors(config));
+    return {make_layout(*dataset, config, map, targets)};
   } catch (const Error& error) {
     return {.error = error.what(), .is_dataset_unreadable = !dataset || is_dataset_read_error(error)};
   } catch (const std::exception& error) {

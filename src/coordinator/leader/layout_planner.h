@@ -22,11 +22,12 @@ struct MapSizes {
 // Of `config`, only is_linear_in_neighbors matters.
 MapSizes estimate_map_sizes(const Dataset& dataset, const JobConfig& config, const PartitionMap& map);
 
-// `config` is resolved.
+// `config` is resolved. Without `targets`, every worker has the same speed.
 proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const PartitionMap& map,
-                          uint64_t replay_state_bytes = 0);
+                          std::span<const PartitionTarget> targets = {}, uint64_t replay_state_bytes = 0);
 proto::Layout make_layout(const DatasetInfo& info, const JobConfig& config, const PartitionMap& map,
-                          const MapSizes& sizes, uint64_t replay_state_bytes = 0);
+                          const MapSizes& sizes, std::span<const PartitionTarget> targets = {},
+                          uint64_t replay_state_bytes = 0);
 
 // A layout, or why there is none.
 struct LayoutResult {
@@ -41,10 +42,9 @@ void verify_planning_files(const Dataset& dataset);
 // Whether an error of planning on an open dataset comes from its files.
 bool is_dataset_read_error(const Error& error);
 
-// Places the blocks of `record` on `targets`. Without any, only its estimates change. More targets than
-// blocks get a new block map, as with `needs_new_block_map`. Never throws.
-LayoutResult plan_change_layout(const CoordinatorEnvironment& environment, const proto::JobRecord& record,
-                                const JobConfig& config, std::span<const PartitionTarget> targets,
-                                bool needs_new_block_map, const std::vector<std::string>& dataset_roots);
+// Rebalances the layout of `record` for `targets`. Without any, only its estimates change. Never throws.
+LayoutResult plan_move_layout(const CoordinatorEnvironment& environment, const proto::JobRecord& record,
+                              const JobConfig& config, std::span<const PartitionTarget> targets,
+                              const std::vector<std::string>& dataset_roots);
 
 }  // namespace halograph

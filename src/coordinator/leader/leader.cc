@@ -6,8 +6,9 @@
 
 #include "common/build_info.h"
 #include "common/error.h"
+#include "coordinator/leader/job_moves.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/layout_planner.h"
-#include "coordinator/leader/membership_change.h"
 #include "coordinator/leader/reconciler.h"
 #include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/state_persistence.h"
@@ -250,37 +251,60 @@ void Leader::start_layout_plans() {
   const std::vector<std::string> job_ids = std::exchange(state_.pending.layout_request_job_ids, {});
   for (const std::string& job_id : std::set(job_ids.begin(), job_ids.end())) {
     const auto entry = state_.jobs.find(job_id);
+    if (entry != state_.jobs.end() && !get_deferred_maps(entry->second).empty()) {
+      start_segment_plan(entry->second);
+      continue;
+    }
     if (entry == state_.jobs.end()) {
       continue;
     }
     const Job& job = entry->second;
-    if (!job.generation.change && job.record.layout().version() == get_version()) {
+    if (!job.generation.move && job.record.layout().version() == get_version()) {
       continue;
     }
-    // Without a change, the plan only estimates the present layout again.
-    const MembershipChange change = job.generation.change.value_or(MembershipChange());
-    planners_.submit_plan(job_id, [weak_leader = weak_from_this(), &environment = environment_,
-                                   record = job.record, config = job.config, change,
-                                   needs_new_map = change.targets.size() <= job.new_block_map_worker_count,
-                                   roots = state_.config.dataset_roots] {
-      const LayoutResult result =
-          plan_change_layout(environment, record, config, change.targets, needs_new_map, roots);
-      const std::shared_ptr<Leader> leader = weak_leader.lock();
-      if (!leader) {
-        return;
-      }
-      leader->post_event(
-          [self = leader.get(), job_id = record.job_id(), sequence_number = change.sequence_number, result] {
+    // Without a move, the plan only estimates the present layout again.
+    const Move move = job.generation.move.value_or(Move());
+    planners_.submit_plan(
+        job_id, [weak_leader = weak_from_this(), &environment = environment_, record = job.record,
+                 config = job.config, move, roots = state_.config.dataset_roots] {
+          const LayoutResult result = plan_move_layout(environment, record, config, move.targets, roots);
+          const std::shared_ptr<Leader> leader = weak_leader.lock();
+          if (!leader) {
+            return;
+          }
+          leader->post_event([self = leader.get(), job_id = record.job_id(),
+                              sequence_number = move.sequence_number, result] {
             const auto job = self->state_.jobs.find(job_id);
-            if (job != self->state_.jobs.end() && job->second.generation.change &&
-                job->second.generation.change->sequence_number == sequence_number) {
+            if (job != self->state_.jobs.end() && job->second.generation.move &&
+                job->second.generation.move->sequence_number == sequence_number) {
               self->apply_layout_result(job->second, result);
             } else if (job != self->state_.jobs.end() && sequence_number == 0) {
               update_memory_reservation(self->state_, job->second, result.layout);
             }
           });
-    });
+        });
   }
+}
+
+void Leader::start_segment_plan(const Job& job) {
+  planners_.submit_plan(
+      job.record.job_id(),
+      [weak_leader = weak_from_this(), &environment = environment_, record = job.record, config = job.config,
+       maps = get_deferred_maps(job), roots = state_.config.dataset_roots] {
+        const SegmentPlan plan = plan_deferred_segment(environment, record, config, maps, roots);
+        if (const std::shared_ptr<Leader> leader = weak_leader.lock()) {
+          leader->post_event([self = leader.get(), job_id = record.job_id(), maps, plan] {
+            const auto entry = self->state_.jobs.find(job_id);
+            if (entry == self->state_.jobs.end() || get_deferred_maps(entry->second) != maps) {
+              return;
+            }
+            if (!plan.error.empty() && !plan.is_error_permanent) {
+              self->resign_for_unreadable_dataset(entry->second, plan.error);
+            }
+            apply_segment_plan(self->state_, entry->second, plan);
+          });
+        }
+      });
 }
 
 void Leader::resign_for_unreadable_dataset(const Job& job, const std::string& error) {
@@ -297,7 +321,7 @@ void Leader::apply_layout_result(Job& job, const LayoutResult& result) {
   if (result.is_dataset_unreadable) {
     resign_for_unreadable_dataset(job, result.error);
   }
-  apply_change_layout(state_, job, result.layout, result.error);
+  apply_move_layout(state_, job, result.layout, result.error);
 }
 
 }  // namespace halograph

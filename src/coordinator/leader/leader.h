@@ -71,6 +71,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   std::vector<std::shared_ptr<Call>> run_ready_calls();
   void commit_transactions(const std::vector<std::vector<MetadataWrite>>& transactions);
   void start_layout_plans();
+  void start_segment_plan(const Job& job);
   // Throws kUnavailable, which ends the term, unless this coordinator has already given way for the job.
   void resign_for_unreadable_dataset(const Job& job, const std::string& error);
   void apply_layout_result(Job& job, const LayoutResult& result);

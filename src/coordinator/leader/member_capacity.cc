@@ -57,16 +57,13 @@ void assign_block_limits(ClusterState& state, Job& job) {
 
 }  // namespace
 
-uint32_t choose_member_thread_count(const Job& job, uint32_t core_share) {
-  return job.record.has_automatic_threads() && job.config.blocks > 0
-             ? std::clamp<int64_t>(core_share, 1, job.config.threads)
-             : 0;
-}
-
 void assign_member_capacities(ClusterState& state, Job& job) {
-  const std::map<std::string, uint32_t> core_shares = compute_core_shares(state);
-  for (proto::JobMember& member : *change_record(state, job).mutable_members()) {
-    member.set_thread_count(choose_member_thread_count(job, core_shares.at(member.member().worker())));
+  if (job.record.has_automatic_threads() && job.config.blocks > 0) {
+    const std::map<std::string, uint32_t> core_shares = compute_core_shares(state);
+    for (proto::JobMember& member : *change_record(state, job).mutable_members()) {
+      member.set_thread_count(
+          std::clamp<int64_t>(core_shares.at(member.member().worker()), 1, job.config.threads));
+    }
   }
   const proto::Layout& layout = job.record.layout();
   if (job.config.rebalance && layout.block_memory_bytes() > 0 && job.record.members_size() > 1 &&

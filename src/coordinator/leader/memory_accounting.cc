@@ -12,9 +12,9 @@ std::span<const uint64_t> view_values(const google::protobuf::RepeatedField<uint
 }
 
 // The layout after the pending move of the worker's job, or null unless the worker takes part in one.
-const proto::Layout* find_change_layout(const Job& job, const Worker& worker) {
-  const std::optional<MembershipChange>& change = job.generation.change;
-  return change && std::ranges::count(change->workers, worker.info.name()) > 0 ? &change->layout : nullptr;
+const proto::Layout* find_move_layout(const Job& job, const Worker& worker) {
+  const std::optional<Move>& move = job.generation.move;
+  return move && std::ranges::count(move->workers, worker.info.name()) > 0 ? &move->layout : nullptr;
 }
 
 // Gives the workers of each job their ranks within one pool.
@@ -27,7 +27,7 @@ class PoolReservations {
     }
     const Job& job = state.jobs.at(worker.job_id);
     const proto::Layout& layout = job.record.layout();
-    const proto::Layout* move_layout = find_change_layout(job, worker);
+    const proto::Layout* move_layout = find_move_layout(job, worker);
     auto& [rank, move_rank] = ranks_[&job];
     const uint64_t extra_bytes =
         worker.partition ? job.record.members(static_cast<int>(*worker.partition)).extra_memory_bytes() : 0;

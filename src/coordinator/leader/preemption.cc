@@ -62,14 +62,8 @@ void finish_preemption(ClusterState& state, Job& job, const Job* preemptor) {
 
 }  // namespace
 
-void preempt_job(ClusterState& state, Job& job, const Job* preempting_job) {
+void preempt_job(ClusterState& state, Job& job, const Job& preemptor) {
   request_stop(state, job, proto::Cancellation::PREEMPTION);
-  if (preempting_job == nullptr) {
-    change_record(state, job).mutable_scheduling()->clear_preemptor_job_id();
-    add_job_event(state, job, "pausing for a drain: other jobs hold the workers of the remaining machines");
-    return;
-  }
-  const Job& preemptor = *preempting_job;
   change_record(state, job).mutable_scheduling()->set_preemptor_job_id(preemptor.record.job_id());
   const std::string cause =
       get_effective_priority(state, preemptor) > get_effective_priority(state, job)
@@ -91,6 +85,12 @@ bool can_run_after_drain(const ClusterState& state, const Job& job) {
   const proto::Layout& layout = get_target_layout(job);
   return ClusterCapacity(state, job).count_fitting_workers(get_min_memory_demand(layout)) >=
          layout.partition_map().partition_count();
+}
+
+void preempt_job_for_drain(ClusterState& state, Job& job) {
+  request_stop(state, job, proto::Cancellation::PREEMPTION);
+  change_record(state, job).mutable_scheduling()->clear_preemptor_job_id();
+  add_job_event(state, job, "pausing for a drain: other jobs hold the workers of the remaining machines");
 }
 
 void advance_automatic_stop(ClusterState& state, Job& job) {

@@ -6,8 +6,12 @@
 
 namespace halograph {
 
-// As job_edit::PreemptJob.
-void preempt_job(ClusterState& state, Job& job, const Job* preempting_job);
+// Makes the running `job` pause at a checkpoint, after which it returns to the queue.
+void preempt_job(ClusterState& state, Job& job, const Job& preemptor);
+
+// The same for a job that cannot move off a draining machine. It is stored as a preemption without a
+// preemptor.
+void preempt_job_for_drain(ClusterState& state, Job& job);
 
 // Requests a stop at the job's time limit, and completes or withdraws either kind of stop.
 // Unlike a user's cancellation, neither gives up the steps of a generation that can continue.

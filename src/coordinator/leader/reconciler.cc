@@ -8,16 +8,15 @@
 #include "coordinator/leader/holder_selection.h"
 #include "coordinator/leader/job_resize.h"
 #include "coordinator/leader/job_supervisor.h"
-#include "coordinator/leader/membership_policy.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/preemption.h"
+#include "coordinator/leader/rebalancer.h"
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/scheduler.h"
 #include "coordinator/leader/scheduling_state.h"
 #include "coordinator/leader/spare_prefetch.h"
 #include "coordinator/leader/state_persistence.h"
-#include "coordinator/leader/timing_sampler.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_registry.h"
 
@@ -115,9 +114,7 @@ void run_periodic_checks(ClusterState& state) {
   state.pending.is_schedule_outdated = true;
   reconcile_cluster(state);
   for (const std::string& job_id : std::set(state.unfinished_job_ids)) {
-    Job& job = state.jobs.at(job_id);
-    sample_step_timings(state, job);
-    apply_job_edits(state, job, plan_optional_change(state, job));
+    consider_rebalance(state, state.jobs.at(job_id));
   }
   plan_spare_prefetches(state);
   plan_candidate_probes(state);

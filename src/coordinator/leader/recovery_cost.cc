@@ -6,6 +6,7 @@
 #include "checkpoint/piece_file.h"
 #include "common/exchange_scheme.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/job_statistics.h"
 #include "exchange/corrected_coding.h"
 #include "training/job_map.h"
@@ -16,11 +17,17 @@ namespace {
 // Whether a recovery loses at most the steps since a keyframe, however old the saved step is.
 bool do_survivors_keep_steps(const ClusterState& state, const Job& job) {
   const ExchangeScheme scheme = select_exchange_scheme(job.config);
-  if ((scheme != ExchangeScheme::kExact && scheme != ExchangeScheme::kCorrected) ||
+  if ((scheme != ExchangeScheme::kExact && scheme != ExchangeScheme::kCorrected) || is_replay(job.record) ||
       job.config.node_embeddings > 0) {
     return false;
   }
-  return has_live_member(state, job);
+  for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
+    const Worker* worker = find_member_process(state, job, partition);
+    if (worker != nullptr && worker->status == WorkerStatus::kLive) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace

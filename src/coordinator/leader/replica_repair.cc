@@ -39,8 +39,8 @@ StorageRank get_storage_rank(const ClusterState& state, const Job& job, const Wo
   if (const StorageRank rank = get_health_rank(state, worker); rank != kOwnOrIdle) {
     return rank;
   }
-  if (const std::optional<MembershipChange>& change = job.generation.change;
-      change && change->has_slow_link && change->stragglers.contains(worker.info.name())) {
+  if (const std::optional<Move>& move = job.generation.move;
+      move && move->has_slow_link && move->stragglers.contains(worker.info.name())) {
     return kSlowNetwork;
   }
   return worker.job_id.empty() || worker.job_id == job.record.job_id() ? kOwnOrIdle : kOtherJob;

@@ -7,9 +7,10 @@
 #include "common/byte_count.h"
 #include "coordinator/leader/job_failures.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/job_moves.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/job_resize.h"
 #include "coordinator/leader/link_diagnosis.h"
-#include "coordinator/leader/membership_change.h"
 #include "coordinator/leader/preemption.h"
 #include "coordinator/leader/scheduling_state.h"
 #include "coordinator/leader/worker_exclusion.h"
@@ -46,8 +47,8 @@ std::string find_start_error(const ClusterState& state, const Job& job, const Cl
   if (state.now < job.failures.backoff_deadline) {
     return job.failures.reason;
   }
-  if (has_outdated_estimate(job) && job.generation.change &&
-      has_lasted(state, job.generation.change->stage_start_time, get_timeouts(state).grace_period)) {
+  if (has_outdated_estimate(job) && job.generation.move &&
+      has_lasted(state, job.generation.move->phase_start_time, get_timeouts(state).grace_period)) {
     return "the leader is still reading the dataset to estimate the job's memory";
   }
   const size_t partition_count = get_planned_partition_count(job);
@@ -59,6 +60,9 @@ std::string find_start_error(const ClusterState& state, const Job& job, const Cl
   if (const size_t count = capacity.count_fitting_workers(memory); count < partition_count) {
     return fmt::format("the job needs {} workers with {} of memory each, but only {} have that much",
                        partition_count, format_byte_count(memory.largest_bytes), count);
+  }
+  if (std::string error = describe_missing_instruction_set(state, job); !error.empty()) {
+    return error;
   }
   return storage_error.empty() ? plan_queued_restore(state, job).error : storage_error;
 }
@@ -102,7 +106,7 @@ WaitDeadline find_start_deadline(const ClusterState& state, const Job& job, size
   }
   const bool can_shrink =
       may_shrink_in_queue(job) && fitting_count > 0 && !is_waiting_for_preemptor(state, job);
-  return {can_shrink ? std::max(expiry_time, job.next_change_time) : kNoDeadline,
+  return {can_shrink ? std::max(expiry_time, job.next_move_time) : kNoDeadline,
           "the job tries fewer workers"};
 }
 
@@ -113,13 +117,13 @@ void handle_worker_shortage(ClusterState& state, Job& job, size_t fitting_count)
     return;
   }
   // A job that may shrink has tried that in vain if it still waits for its next move.
-  if (!may_shrink_in_queue(job) || fitting_count == 0 || state.now < job.next_change_time) {
+  if (!may_shrink_in_queue(job) || fitting_count == 0 || state.now < job.next_move_time) {
     if (state.now >= job.failures.backoff_deadline) {
       readmit_workers(state, job, get_planned_partition_count(job) - fitting_count);
     }
     return;
   }
-  if (job.generation.change || !job.queue_grace_period->has_expired(state) ||
+  if (job.generation.move || !job.queue_grace_period->has_expired(state) ||
       !find_restore_error(state, job).empty()) {
     return;
   }
@@ -128,12 +132,11 @@ void handle_worker_shortage(ClusterState& state, Job& job, size_t fitting_count)
                                          return !has_recent_fault(state, worker);
                                        }));
   if (worker_count > 0) {
-    MembershipChange change{MembershipChange::Cause::kQueue,
-                            fmt::format("the cluster has only {} usable workers", worker_count)};
+    Move move{.cause = fmt::format("the cluster has only {} usable workers", worker_count)};
     for (int64_t partition = 0; std::cmp_less(partition, worker_count); ++partition) {
-      change.targets.push_back({partition});
+      move.targets.push_back({partition});
     }
-    apply_job_edits(state, job, {job_edit::BeginChange{std::move(change)}});
+    begin_move(state, job, std::move(move));
   }
 }
 
@@ -151,7 +154,7 @@ void examine_queued_job(ClusterState& state, Job& job, const ClusterCapacity& ca
 void wait_for_new_estimate(ClusterState& state, Job& job) {
   request_new_estimate(state, job);
   job.queue_position = 1;
-  job.queue_reason = job.generation.change->description;
+  job.queue_reason = job.generation.move->cause;
 }
 
 // `memory_delay` is that of an earlier job, or is set to this one's. No later job starts meanwhile, because a
@@ -243,7 +246,7 @@ void set_overtake_count(ClusterState& state, Job& job, uint32_t overtake_count) 
 void apply_decision(ClusterState& state, SchedulingInput& input, const SchedulingDecision& decision) {
   const auto get_job = [&](size_t index) -> Job& { return state.jobs.at(input.entries[index].job_id); };
   for (const auto& [victim, preemptor] : decision.preemptions) {
-    apply_job_edits(state, get_job(victim), {job_edit::PreemptJob{&get_job(preemptor)}});
+    preempt_job(state, get_job(victim), get_job(preemptor));
     input.entries[victim].phase = SchedulingPhase::kStopping;
   }
   size_t position = 0;
@@ -285,9 +288,7 @@ void start_entry(ClusterState& state, SchedulingInput& input, size_t index, std:
   } else if (has_outdated_estimate(job)) {
     wait_for_new_estimate(state, job);
   } else if (job.record.is_generation_running()) {
-    if (const JobEdits edits = count_workers_to_add(state, job) > 0 ? plan_resize(state, job) : JobEdits();
-        !edits.empty()) {
-      apply_job_edits(state, job, edits);
+    if (count_workers_to_add(state, job) > 0 && try_begin_resize(state, job)) {
       set_overtake_count(state, job, 0);
     }
   } else if (try_start_job(state, job, memory_delay)) {
@@ -312,7 +313,7 @@ void schedule_queued_jobs(ClusterState& state) {
     if (job.record.state() != proto::JobRecord::QUEUED || has_final_manifest(job)) {
       continue;
     }
-    if (has_dataset_error || !job.failed_placements.avoided_workers.empty()) {
+    if (is_replay(job.record) || has_dataset_error || !job.failed_placements.avoided_workers.empty()) {
       examine_queued_job(state, job, ClusterCapacity(state, job), storage_error);
     } else {
       examine_queued_job(state, job, capacity, storage_error);

@@ -60,13 +60,13 @@ void attribute_single_link(const ClusterState& state, Job& job, std::span<Partit
   }
 }
 
-bool is_change_speculative(const Job& job, const MembershipChange& change) {
-  return change.has_slow_link && job.record.members_size() == 2 && !job.slow_link.first_ends.empty();
+bool is_move_speculative(const Job& job, const Move& move) {
+  return move.has_slow_link && job.record.members_size() == 2 && !job.slow_link.first_ends.empty();
 }
 
-bool does_change_keep_digest(const ClusterState& state, const Job& job, const MembershipChange& change) {
-  return change.targets.empty() &&
-         std::ranges::equal(change.workers, job.record.members(),
+bool does_move_keep_digest(const ClusterState& state, const Job& job, const Move& move) {
+  return move.targets.empty() &&
+         std::ranges::equal(move.workers, job.record.members(),
                             [&](const std::string& name, const proto::JobMember& member) {
                               return state.workers.at(name).info.instruction_set() ==
                                      member.instruction_set();

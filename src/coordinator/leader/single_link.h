@@ -16,9 +16,9 @@ namespace halograph {
 void attribute_single_link(const ClusterState& state, Job& job, std::span<PartitionTiming> timings);
 
 // Whether `move` replaces such a suspect. It may be healthy, so it is not excluded.
-bool is_change_speculative(const Job& job, const MembershipChange& change);
+bool is_move_speculative(const Job& job, const Move& move);
 
 // Whether `move` keeps the partition map and the instruction sets, which a speculative move must.
-bool does_change_keep_digest(const ClusterState& state, const Job& job, const MembershipChange& change);
+bool does_move_keep_digest(const ClusterState& state, const Job& job, const Move& move);
 
 }  // namespace halograph

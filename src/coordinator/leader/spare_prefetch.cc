@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/worker_pool.h"
 
 namespace halograph {
@@ -11,9 +12,8 @@ void add_job_prefetches(const ClusterState& state, const Job& job,
                         std::map<std::string, JobPartition>& prefetches) {
   std::vector<std::string> workers;
   for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
-    const PartitionStatus& status = job.generation.partitions[partition];
     const bool is_silent =
-        status.report && has_lasted(state, status.report_time, get_timeouts(state).silence);
+        job.generation.partitions[partition].report && !has_recent_report(state, job, partition);
     workers.push_back(is_silent ? "" : get_member_name(job, partition));
   }
   if (std::ranges::count(workers, "") == 0) {

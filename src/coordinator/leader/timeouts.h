@@ -18,8 +18,6 @@ struct Timeouts {
   Duration common_event = failure / 20;
   // 0.8 s between the directives to a worker. Input that is delayed for longer is late.
   Duration keep_alive = failure / 12;
-  // 1.25 s without a report, after which a spare loads the blocks of that member.
-  Duration silence = failure / 8;
   // 1.7 s, for which a holder's confirmation of a replica justifies the deletion of another.
   Duration verification = failure / 6;
   // 2.5 s, within which a running worker reports, or reconnects.

@@ -54,6 +54,7 @@ std::vector<PartitionTiming> describe_partitions(const ClusterState& state, cons
     const double expected_seconds =
         compute_expected_seconds(layout, index, get_training_density(partitions[index]));
     const double min_seconds = compute_expected_seconds(layout, index, min_density);
+    const auto source = job.slowdown_sources.find(worker.info.name());
     const std::optional<proto::RunReport>& report = partitions[index].report;
     const uint32_t block_count = report && report->moves_blocks() ? report->block_count() : 0;
     const auto planned_block_count =
@@ -62,6 +63,8 @@ std::vector<PartitionTiming> describe_partitions(const ClusterState& state, cons
         {.expected_seconds =
              expected_seconds * (block_count > 0 ? block_count / std::max(planned_block_count, 1.0) : 1),
          .max_overestimate = min_seconds > 0 ? std::max(expected_seconds / min_seconds, 1.0) : 1,
+         .planned_speed = layout.relative_speeds(index),
+         .slowdown_source = source == job.slowdown_sources.end() ? SlowdownSource::kUnknown : source->second,
          .core_set_index = usage.worker_count > 1 ? std::optional(usage.index) : std::nullopt,
          .is_oversubscribed = usage.thread_count > worker.info.core_count(),
          .movable_block_count = block_count});
@@ -101,9 +104,6 @@ const proto::RunReport* find_oldest_report(const Job& job) {
 
 void sample_step_timings(const ClusterState& state, Job& job) {
   GenerationStatus& generation = job.generation;
-  if (generation.outage || !is_generation_training(job)) {
-    return;
-  }
   const proto::RunReport* oldest_report = find_oldest_report(job);
   if (oldest_report == nullptr || oldest_report->recent_steps().rbegin()->step() <= generation.sampled_step) {
     return;
@@ -124,7 +124,7 @@ void sample_step_timings(const ClusterState& state, Job& job) {
       }
     }
     attribute_single_link(state, job, timings);
-    generation.straggler_detector.add_step(timings);
+    generation.straggler_detector.add_step(recent.step(), state.now, timings);
   }
 }
 

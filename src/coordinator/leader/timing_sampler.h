@@ -5,7 +5,7 @@
 
 namespace halograph {
 
-// Adds the steps that every partition has reported. Call it periodically.
+// Adds the steps that every partition has reported. Call it periodically for a job that is training.
 void sample_step_timings(const ClusterState& state, Job& job);
 
 // Whether the detector can tell a slow worker of the job from the scheduler's order of threads. It cannot if

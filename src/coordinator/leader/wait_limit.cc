@@ -6,15 +6,31 @@
 #include "coordinator/leader/preemption.h"
 #include "coordinator/leader/recovery_cost.h"
 #include "coordinator/leader/worker_pool.h"
+#include "training/job_map.h"
 
 namespace halograph {
 namespace {
 
-bool may_shrink(const Job& job) { return job.record.is_generation_running() && job.config.rebalance; }
+// A job that is still exact may be sensitive to the rounding of another block map.
+bool tolerates_numerical_change(const Job& job) {
+  const proto::StepSummary& summary = job.record.summary();
+  // Only the summary of a step has applied settings.
+  return job.record.is_generation_running() && job.config.rebalance && summary.has_applied_settings() &&
+         !summary.is_fresh();
+}
 
-// Before its first step, a job's links may only be slow to open.
-bool has_short_wait_limit(const Job& job) {
-  return may_shrink(job) && job.record.summary().has_applied_settings();
+bool keeps_blocks(const Job& job, size_t worker_count) {
+  return keeps_block_map(job.config, job.record.layout().partition_map(), worker_count);
+}
+
+bool may_shrink_with_same_blocks(const Job& job, size_t worker_count) {
+  return job.record.is_generation_running() && job.config.rebalance && keeps_blocks(job, worker_count);
+}
+
+// A job that keeps its blocks shrinks without a numerical change. It has caches to lose only once it
+// tolerates one.
+bool may_shrink_early(const Job& job, size_t worker_count) {
+  return tolerates_numerical_change(job) || may_shrink_with_same_blocks(job, worker_count);
 }
 
 // Repeated steps count with a tenth of their time, because the wait saves them only if the silence ends
@@ -57,40 +73,48 @@ std::vector<std::string> list_replaceable_job_members(const ClusterState& state,
   if (wait_time == Duration{} || 2 * remaining_members.size() < partition_count) {
     return {};
   }
-  const size_t vacancy_count = partition_count - remaining_members.size();
-  const Duration wait_limit =
-      may_shrink(job) || is_yielding_workers(state, job) ||
-              select_idle_workers(state, job, vacancy_count, remaining_members).size() == vacancy_count
-          ? compute_replacement_limit(job)
-          : get_timeouts(state).grace_period;
+  const size_t worker_count =
+      remaining_members.size() +
+      select_idle_workers(state, job, partition_count - remaining_members.size(), remaining_members).size();
+  const Duration wait_limit = worker_count == partition_count || is_yielding_workers(state, job) ||
+                                      may_shrink_with_same_blocks(job, worker_count)
+                                  ? compute_replacement_limit(job)
+                                  : compute_wait_limit(state, job, worker_count);
   return wait_time >= wait_limit ? silent_members : std::vector<std::string>();
 }
 
 }  // namespace
 
-Duration compute_wait_limit(const ClusterState& state, const Job& job) {
+Duration compute_wait_limit(const ClusterState& state, const Job& job, size_t remaining_worker_count) {
   const Timeouts timeouts = get_timeouts(state);
-  return has_short_wait_limit(job) ? std::clamp(2 * estimate_recovery_cost(job, /*changes_block_map=*/false),
-                                                timeouts.min_wait, timeouts.grace_period)
-                                   : timeouts.grace_period;
+  if (!may_shrink_early(job, remaining_worker_count) || remaining_worker_count == 0) {
+    return timeouts.grace_period;
+  }
+  // Growing back costs as much again, and the wait forgoes only the remaining workers' share of the speed.
+  const Duration cost = std::max(timeouts.min_wait,
+                                 2 * estimate_recovery_cost(job, !keeps_blocks(job, remaining_worker_count)));
+  return std::min(timeouts.grace_period,
+                  cost * job.record.members_size() / static_cast<int64_t>(remaining_worker_count));
 }
 
-Instant get_wait_limit_time(const ClusterState& state, const Job& job) {
+Instant get_wait_limit_time(const ClusterState& state, const Job& job, size_t remaining_worker_count) {
   if (!job.generation.outage) {
     return kNoDeadline;
   }
   const GracePeriod& period = job.generation.outage->grace_period;
-  return has_short_wait_limit(job) ? state.now + compute_wait_limit(state, job) - period.get_wait_time(state)
-                                   : period.get_expiry_time(state);
+  return may_shrink_early(job, remaining_worker_count)
+             ? state.now + compute_wait_limit(state, job, remaining_worker_count) -
+                   period.get_wait_time(state)
+             : period.get_expiry_time(state);
 }
 
-Instant get_continuation_time(const ClusterState& state, const Job& job) {
-  const GracePeriod& period = job.generation.outage->grace_period;
-  // Workers return one by one, so further ones probably follow the first.
-  const Duration wait_time =
-      period.has_arrivals() ? get_timeouts(state).min_wait : get_timeouts(state).common_event;
-  return may_shrink(job) && has_live_member(state, job) ? state.now + wait_time - period.get_wait_time(state)
-                                                        : period.get_expiry_time(state);
+Instant get_continuation_time(const ClusterState& state, const Job& job, size_t remaining_worker_count) {
+  const Instant time = get_wait_limit_time(state, job, remaining_worker_count);
+  const std::optional<Outage>& outage = job.generation.outage;
+  return outage && may_shrink_with_same_blocks(job, remaining_worker_count)
+             ? std::min(time, state.now + get_timeouts(state).common_event -
+                                  outage->grace_period.get_wait_time(state))
+             : time;
 }
 
 std::vector<std::string> list_replaceable_members(const ClusterState& state,

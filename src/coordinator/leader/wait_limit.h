@@ -12,18 +12,18 @@
 
 namespace halograph {
 
-// The wait after which the job rebuilds caches whose holders are absent, which changes its numbers, or
-// excludes the end of a broken link. It is the whole grace period unless the job is running, has run a step
-// and may be rebalanced.
-Duration compute_wait_limit(const ClusterState& state, const Job& job);
+// The wait after which the job may shrink to `remaining_worker_count` workers, or rebuild its caches. Both
+// change its numbers, so this is the whole grace period unless the job is running, may be rebalanced, and has
+// ended its synchronous start.
+Duration compute_wait_limit(const ClusterState& state, const Job& job, size_t remaining_worker_count);
 
 // When the job's outage reaches that limit, or kNoDeadline without one.
-Instant get_wait_limit_time(const ClusterState& state, const Job& job);
+Instant get_wait_limit_time(const ClusterState& state, const Job& job, size_t remaining_worker_count);
 
-// From when the job's outage lets it continue without its lost members. A job with a survivor that may shrink
-// does so once all workers have had the time to report a common fault: that changes no number, and costs
-// little more than the recovery that the workers' return would need.
-Instant get_continuation_time(const ClusterState& state, const Job& job);
+// From when the job's outage lets it continue without its lost members. A job that keeps its
+// blocks may do so once all workers have had the time to report a common fault: that changes no number, and
+// costs little more than the recovery that the workers' return would need.
+Instant get_continuation_time(const ClusterState& state, const Job& job, size_t remaining_worker_count);
 
 // The members for which no job should await the failure timeout: a peer receives nothing from them either,
 // and their job would at once continue on spares or on fewer workers, or yield the others to its preemptor.

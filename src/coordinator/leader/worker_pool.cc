@@ -8,6 +8,7 @@
 #include "common/random.h"
 #include "coordinator/leader/candidate_probes.h"
 #include "coordinator/leader/failed_placements.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/policy/placement.h"
 
@@ -135,20 +136,47 @@ void assign_spares(const ClusterState& state, const Job& job, const std::string&
   }
 }
 
-// Those of the job's partitions. It is empty unless there are several.
-std::set<std::string> list_mixed_instruction_sets(const Job& job) {
-  std::set<std::string> instruction_sets;
+// By instruction set: the partitions that had it. It is empty unless there are several sets.
+std::map<std::string, size_t> count_mixed_instruction_sets(const Job& job) {
+  std::map<std::string, size_t> counts;
   for (PartitionId partition = 0; std::cmp_less(partition, job.record.members_size()); ++partition) {
-    instruction_sets.insert(get_partition_instruction_set(job, partition));
+    ++counts[get_partition_instruction_set(job, partition)];
   }
-  return instruction_sets.size() > 1 ? instruction_sets : std::set<std::string>();
+  return counts.size() > 1 ? counts : std::map<std::string, size_t>();
 }
 
 }  // namespace
 
 bool is_worker_compatible(const Worker& worker, const Job& job) {
+  const auto& members = job.record.members();
   return has_leader_build(worker) && describe_dataset_error(worker, job).empty() &&
-         describe_avoided_worker(worker, job).empty();
+         describe_avoided_worker(worker, job).empty() &&
+         (!is_replay(job.record) || members.empty() ||
+          std::ranges::find(members, worker.info.instruction_set(), &proto::JobMember::instruction_set) !=
+              members.end());
+}
+
+bool can_run_partition(const Worker& worker, const Job& job, PartitionId partition) {
+  return is_worker_compatible(worker, job) &&
+         (!is_replay(job.record) ||
+          worker.info.instruction_set() == get_partition_instruction_set(job, partition));
+}
+
+std::string describe_missing_instruction_set(const ClusterState& state, const Job& job) {
+  if (!is_replay(job.record)) {
+    return "";
+  }
+  for (const auto& entry : count_mixed_instruction_sets(job)) {
+    const size_t worker_count = std::ranges::count_if(state.workers, [&](const auto& item) {
+      return is_worker_usable(state, item.second) && item.second.info.instruction_set() == entry.first;
+    });
+    if (worker_count < entry.second) {
+      return fmt::format(
+          "the replay needs {} workers with instruction set {}, but the cluster has {} usable ones",
+          entry.second, entry.first, worker_count);
+    }
+  }
+  return "";
 }
 
 std::vector<std::string> select_idle_workers(const ClusterState& state, const Job& job, size_t worker_count,
@@ -190,10 +218,13 @@ std::vector<std::string> select_idle_workers(const ClusterState& state, const Jo
 }
 
 bool fill_vacancies(const ClusterState& state, const Job& job, std::vector<std::string>& workers) {
-  for (const std::string& instruction_set : list_mixed_instruction_sets(job)) {
+  const std::map<std::string, size_t> instruction_sets = count_mixed_instruction_sets(job);
+  for (const auto& [instruction_set, partition_count] : instruction_sets) {
     assign_spares(state, job, instruction_set, workers);
   }
-  assign_spares(state, job, "", workers);
+  if (instruction_sets.empty() || !is_replay(job.record)) {
+    assign_spares(state, job, "", workers);
+  }
   return std::ranges::count(workers, "") == 0;
 }
 

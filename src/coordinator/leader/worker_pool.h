@@ -11,8 +11,15 @@
 
 namespace halograph {
 
-// Whether the worker has the leader's build and no dataset error, and the job does not avoid it.
+// Whether the worker has the leader's build, no dataset error and, for a replay that has run, one of its
+// instruction sets, and the job does not avoid it.
 bool is_worker_compatible(const Worker& worker, const Job& job);
+
+// The same for a partition of the running job. A replay needs the instruction set of that very partition.
+bool can_run_partition(const Worker& worker, const Job& job, PartitionId partition);
+
+// Why the cluster cannot give each partition of a replay on mixed instruction sets its own, or empty.
+std::string describe_missing_instruction_set(const ClusterState& state, const Job& job);
 
 struct SpareRequest {
   // Of equally reliable workers, those are preferred that have one of these partitions cached.

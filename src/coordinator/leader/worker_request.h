@@ -2,6 +2,7 @@
 // gets them no later than a queued job would. The job keeps its other workers meanwhile.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,11 +10,11 @@
 
 namespace halograph {
 
-// The job's request, renewed for each entry of `workers` that is empty or idle. While it is open, the job
-// waits for the scheduler's decision or for the jobs that stop for it. Each examination of the job renews or
-// removes it, so a request ends with its cause.
-WorkerRequest make_worker_request(const ClusterState& state, const Job& job,
-                                  const std::vector<std::string>& workers, bool can_shrink);
+// Requests a worker for each entry of `workers` that is empty or idle. The caller removes the job's request
+// before each examination of the job and passes it as `previous_request`, so a request ends with its cause.
+// Returns true if the job should wait for the scheduler's decision or for the jobs that stop for it.
+bool request_workers(ClusterState& state, Job& job, const std::vector<std::string>& workers, bool can_shrink,
+                     const std::optional<WorkerRequest>& previous_request);
 
 // Records the scheduler's decision about the job's request.
 void decide_worker_request(ClusterState& state, Job& job, WorkerRequest::Status status);

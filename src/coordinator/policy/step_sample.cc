@@ -72,7 +72,7 @@ std::vector<double> compute_relative_rates(std::vector<double> seconds,
 
 }  // namespace
 
-std::optional<StepSample> make_step_sample(std::span<const PartitionTiming> timings,
+std::optional<StepSample> make_step_sample(Step step, Instant time, std::span<const PartitionTiming> timings,
                                            double usual_step_ratio) {
   std::vector<double> busy_seconds(timings.size());
   std::ranges::transform(timings, busy_seconds.begin(), &PartitionTiming::busy_seconds);
@@ -89,9 +89,10 @@ std::optional<StepSample> make_step_sample(std::span<const PartitionTiming> timi
     return std::nullopt;
   }
   const std::vector<double> starvations = compute_ratios(&PartitionTiming::cpu_seconds);
-  StepSample sample{.step_seconds = compute_median_of(timings, [](const auto& timing) {
-                      return timing.busy_seconds + timing.wait_seconds;
-                    })};
+  StepSample sample{
+      .step = step, .time = time, .step_seconds = compute_median_of(timings, [](const auto& timing) {
+                                    return timing.busy_seconds + timing.wait_seconds;
+                                  })};
 
   const double median_reference_seconds = compute_median_of(timings, &PartitionTiming::reference_seconds);
   const double median_seconds = compute_median(own_seconds);

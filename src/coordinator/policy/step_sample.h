@@ -7,8 +7,12 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/runtime.h"
 
 namespace halograph {
+
+// What alone explains why a worker computes slowly. Both together are kUnknown.
+enum class SlowdownSource : uint8_t { kUnknown, kStarvation, kProcessor };
 
 // One step of one partition, and what the leader knows of its worker.
 struct PartitionTiming {
@@ -25,6 +29,10 @@ struct PartitionTiming {
   double expected_seconds = 1;
   // The factor by which it may be too high: the last layer does not always skip the nodes without a loss.
   double max_overestimate = 1;
+  // The speed of its worker, at most 1, for which the partition map was balanced.
+  double planned_speed = 1;
+  // Of the slowdown for which its share was reduced.
+  SlowdownSource slowdown_source = SlowdownSource::kUnknown;
   // Equal for workers that share their cores. Absent for a worker that shares them with no other.
   std::optional<size_t> core_set_index;
   // The cluster's jobs run more threads on those cores than there are cores.
@@ -50,6 +58,8 @@ struct PartitionObservation {
 };
 
 struct StepSample {
+  Step step = 0;
+  Instant time;
   // Of the median partition.
   double step_seconds = 0;
   double critical_seconds = 0;  // the highest of any partition
@@ -61,6 +71,7 @@ constexpr double kStarvedRatio = 1.7;
 
 // `timings` has one entry per partition. `usual_step_ratio` is a step's time over its critical_seconds while
 // no link is slow. Returns nothing if most partitions have no work.
-std::optional<StepSample> make_step_sample(std::span<const PartitionTiming> timings, double usual_step_ratio);
+std::optional<StepSample> make_step_sample(Step step, Instant time, std::span<const PartitionTiming> timings,
+                                           double usual_step_ratio);
 
 }  // namespace halograph

@@ -1,5 +1,5 @@
-// Names the slow partitions of a job, and finds those that it should do without. journal/stragglers.md has
-// the measurements behind the thresholds.
+// Names the slow partitions of a job and estimates the speeds of their workers. journal/stragglers.md has the
+// measurements behind the thresholds.
 #pragma once
 
 #include <deque>
@@ -10,26 +10,28 @@
 
 namespace halograph {
 
-struct StragglerReport {
-  std::vector<StragglerCause> causes;  // by partition, or empty if none has one
-  // The part of a recent step that the slowest worker determines, with and without the stragglers.
-  double step_seconds = 0;
-  double healthy_step_seconds = 0;
+// What held for nearly every step of the observation window.
+struct SpeedEstimate {
+  // By partition. A speed differs from the planned one only if the evidence is sustained.
+  std::vector<double> speeds;
+  std::vector<StragglerCause> causes;
+  std::vector<SlowdownSource> slowdown_sources;  // of the present or latest slowdown
+  // The part of a step that the slowest worker determines, with and without the stragglers.
+  double critical_seconds = 0;
+  double healthy_critical_seconds = 0;
 };
 
-// A straggler is named after a few steps, which may be noise. It is *hopeless* once a cumulative sum of its
-// excess slowdown reaches a limit, so a larger slowdown needs fewer steps. One detector serves one
-// generation. Not thread-safe.
+// A straggler is named after a few steps, which may be noise. Speeds, which lead to moves, change only after
+// a whole window of steps and of time. One detector serves one partition map. Not thread-safe.
 class StragglerDetector {
  public:
-  // `timings` has one entry per partition.
-  void add_step(std::span<const PartitionTiming> timings);
+  // `timings` has one entry per partition. Steps must rise.
+  void add_step(Step step, Instant now, std::span<const PartitionTiming> timings);
 
   StragglerCause get_cause(PartitionId partition) const;
-  StragglerReport find_hopeless_partitions() const;
 
-  // The median of the recent steps, or 0 before the first.
-  double get_step_seconds() const;
+  // Empty until the shortest window is full.
+  SpeedEstimate estimate_speeds() const;
 
  private:
   // The mean of the values so far, and later of about the last hundred.
@@ -43,21 +45,20 @@ class StragglerDetector {
     int value_count_ = 0;
   };
 
-  struct Evidence {
-    double sum = 0;
-    StragglerCause cause = StragglerCause::kNone;  // of the latest step that raised the sum
-    uint32_t movable_block_count = 0;
-    RunningMean usual_slowdown;  // of the steps in which it was no straggler
-  };
+  void update_baselines();
 
-  double get_usual_step_ratio() const;
-  void update_usual_step_ratio();
-  void add_evidence(const StepSample& sample, PartitionId partition);
-
-  std::deque<StepSample> samples_;  // the latest ones
-  std::vector<Evidence> evidence_;  // by partition
+  std::deque<StepSample> samples_;
+  std::vector<PartitionTiming> latest_timings_;
+  // By partition, over the steps in which it was no straggler. It absorbs the machine's own speed and the
+  // error of expected_seconds.
+  std::vector<RunningMean> baseline_slowdowns_;
   // A step's time over its critical_seconds, while no link was slow.
-  RunningMean usual_step_ratio_;
+  RunningMean baseline_step_ratio_;
 };
+
+// The seconds that each step saves if a map balanced for `planned_speeds` is replaced with one balanced for
+// `new_speeds`, of any length.
+double estimate_step_gain(const SpeedEstimate& estimate, std::span<const double> planned_speeds,
+                          std::span<const double> new_speeds);
 
 }  // namespace halograph

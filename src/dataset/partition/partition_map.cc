@@ -1,6 +1,7 @@
 #include "dataset/partition/partition_map.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "dataset/partition/load_model.h"
 #include "dataset/partition/partition_mapper.h"
@@ -36,11 +37,33 @@ PartitionMap compute_partition_map(const Dataset& dataset, uint32_t partition_co
     if (splits_hubs &&
         std::ranges::count(find_hub_shards(read_shard_table(dataset), partition_count), true) > 0) {
       return LoadedMapper(dataset, splits_hubs)
-          .mapper.balance_loads(std::move(map->shard_partitions), partition_count);
+          .mapper.balance_loads(std::move(map->shard_partitions), std::vector<double>(partition_count, 1),
+                                true);
     }
     return std::move(*map);
   }
   return LoadedMapper(dataset, splits_hubs).mapper.compute_map(partition_count);
+}
+
+PartitionMap rebalance_partition_map(const Dataset& dataset, const PartitionMap& previous,
+                                     std::span<const PartitionTarget> targets, bool splits_hubs) {
+  const uint32_t partition_count = targets.size();
+  check_invariant(partition_count >= 1, "there is at least one target");
+  check_invariant(previous.shard_partitions.size() + 1 == dataset.get_info().shard_offsets.size(),
+                  "the previous partition map fits the dataset");
+  std::vector<uint32_t> successors(previous.partition_count, partition_count);
+  std::vector<double> speeds;
+  for (const PartitionTarget& target : targets) {
+    check_invariant(target.relative_speed > 0 && std::isfinite(target.relative_speed), "relative_speed > 0");
+    if (target.previous_partition >= 0) {
+      successors.at(target.previous_partition) = speeds.size();
+    }
+    speeds.push_back(target.relative_speed);
+  }
+  std::vector<uint32_t> parts(previous.shard_partitions.size());
+  std::ranges::transform(previous.shard_partitions, parts.begin(),
+                         [&](PartitionId partition) { return successors.at(partition); });
+  return LoadedMapper(dataset, splits_hubs).mapper.balance_loads(std::move(parts), speeds, false);
 }
 
 std::vector<PartitionSize> estimate_partition_sizes(const Dataset& dataset, const PartitionMap& map,

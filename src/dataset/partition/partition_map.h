@@ -15,13 +15,17 @@ namespace halograph {
 PartitionMap compute_partition_map(const Dataset& dataset, uint32_t partition_count,
                                    bool splits_hubs = false);
 
-// One partition of a new placement.
+// One partition of a rebalanced map.
 struct PartitionTarget {
-  // The partition of the previous map whose blocks this one keeps where it can, or -1 for a new one.
+  // The partition of the previous map whose shards this one keeps where it can, or -1 for a new one.
   int64_t previous_partition = -1;
   // Its load is proportional to this.
   double relative_speed = 1;
 };
+
+// Returns a map with one partition per target that moves as few shards from `previous` as balance allows.
+PartitionMap rebalance_partition_map(const Dataset& dataset, const PartitionMap& previous,
+                                     std::span<const PartitionTarget> targets, bool splits_hubs = false);
 
 struct PartitionSize {
   uint64_t node_count = 0;

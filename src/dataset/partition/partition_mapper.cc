@@ -57,16 +57,17 @@ PartitionMap PartitionMapper::compute_map(uint32_t partition_count) const {
       parts = std::move(metis_parts);
     }
   }
-  return balance_loads(std::move(parts), partition_count);
+  return balance_loads(std::move(parts), std::vector<double>(partition_count, 1), true);
 }
 
-PartitionMap PartitionMapper::balance_loads(std::vector<uint32_t> parts, uint32_t partition_count) const {
-  PartitionMap best_map{partition_count};
+PartitionMap PartitionMapper::balance_loads(std::vector<uint32_t> parts, const std::vector<double>& speeds,
+                                            bool may_refine) const {
+  PartitionMap best_map{static_cast<uint32_t>(speeds.size())};
   double best_imbalance = INFINITY;
-  PartitionRefiner refiner(graph_, std::move(parts), std::vector<double>(partition_count, 1));
+  PartitionRefiner refiner(graph_, std::move(parts), speeds);
   // Moving shards changes the halos, so the loads are estimated again after each round.
   for (int round = 0;; ++round) {
-    refiner.set_node_weights(estimate_shard_loads(refiner.get_parts(), partition_count));
+    refiner.set_node_weights(estimate_shard_loads(refiner.get_parts(), speeds.size()));
     if (refiner.get_max_fill() < best_imbalance) {
       best_map.shard_partitions = refiner.get_parts();
       best_imbalance = refiner.get_max_fill();
@@ -75,7 +76,7 @@ PartitionMap PartitionMapper::balance_loads(std::vector<uint32_t> parts, uint32_
       return best_map;
     }
     refiner.balance_parts(kMaxFill);
-    if (round == 0) {
+    if (may_refine && round == 0) {
       refiner.reduce_cut(kMaxFill, effort_.max_edge_visit_count / 2);
     }
   }

@@ -37,8 +37,10 @@ class PartitionMapper {
   // shard order and METIS. The user's regions are returned unchanged.
   PartitionMap compute_map(uint32_t partition_count) const;
 
-  // Balances the loads, halo rows included.
-  PartitionMap balance_loads(std::vector<uint32_t> parts, uint32_t partition_count) const;
+  // Balances the loads, halo rows included, in proportion to `speeds`. An entry of `parts` equal to
+  // speeds.size() means no partition. `may_refine` allows moves that only reduce the cut.
+  PartitionMap balance_loads(std::vector<uint32_t> parts, const std::vector<double>& speeds,
+                             bool may_refine) const;
 
   std::vector<PartitionSize> estimate_sizes(const PartitionMap& map) const;
 

@@ -164,6 +164,18 @@ def test_weights_need_no_moments(shared_cluster, small_dataset):
     assert wait_for_end(shared_cluster, submit_weights(shared_cluster, small_dataset))["state"] == "succeeded"
 
 
+def test_nested_replay_maps_fail_only_their_job(shared_cluster, small_dataset, saved_run):
+    fields = b"".join(encode_field(number, bytes(4 * WEIGHT_COUNT)) for number in (3, 4))
+    fields += encode_field(160, b"[" * 200_000 + b"]" * 200_000)
+    maps = [{**saved_run.read_history()[0]["partition_map"], "first_step": 0, "next_step": 5}]
+
+    progress = wait_for_end(
+        shared_cluster, submit_weights(shared_cluster, small_dataset, fields, partition_maps=maps)
+    )
+
+    assert "no valid map" in progress["reason"]
+
+
 def test_a_metric_that_is_not_a_number_has_no_sign(shared_cluster, small_dataset, tmp_path):
     job_id = shared_cluster.submit_job(
         small_dataset, 2, *MODEL_FLAGS, "--steps", 1, "--evaluation-interval", 1_000_000

@@ -16,7 +16,9 @@ def test_settings_that_change_after_the_last_step_make_the_digest_incomparable(s
     assert not changed.read_summary()["digest_comparable"]
 
 
-def test_continuation_of_a_shrunken_job_gets_one_worker_per_block(start_cluster, small_dataset, tmp_path):
+def test_a_shrink_before_the_first_checkpoint_makes_a_continuation_incomparable(
+    start_cluster, small_dataset, tmp_path
+):
     cluster = start_cluster("--failure-timeout", 2, machines=3)
     flags = ("--steps", 1_000_000, "--checkpoint-interval", 1_000_000, "--threads", 1, "--hidden", 8)
     job_id = cluster.submit_job(small_dataset, 3, *flags)
@@ -30,10 +32,9 @@ def test_continuation_of_a_shrunken_job_gets_one_worker_per_block(start_cluster,
     shrunk = cluster.export_job(job_id, tmp_path / "shrunk", "--checkpoint")
 
     flags = ("--resume-from", shrunk.path, "--steps", shrunk.read_summary()["steps"] + 1)
-    run_halograph("train", small_dataset, *flags, "--output", tmp_path / "continued")
+    continued = cluster.finish_job(cluster.submit_job(small_dataset, 2, *flags), tmp_path / "continued")
 
-    summary = RunDirectory(tmp_path / "continued").read_summary()
-    assert (summary["workers"], summary["digest_comparable"]) == (3, True)
+    assert not continued.read_summary()["digest_comparable"]
 
 
 @pytest.mark.parametrize(

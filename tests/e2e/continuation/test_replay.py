@@ -19,7 +19,7 @@ def find_partition(progress, worker):
     return next((item for item in progress["partitions"] if item["worker"] == worker), {})
 
 
-def test_replay_of_a_shrunken_job_has_its_digest_despite_a_crash(start_cluster, dataset, tmp_path):
+def test_replay_repeats_a_shrink_despite_a_crash(start_cluster, dataset, tmp_path):
     cluster = start_cluster(machines=4)
     job_id = cluster.submit_job(dataset, 4, *STALE_JOB, "--checkpoint-interval", 20)
     cluster.wait_for_saved_step(job_id)
@@ -30,7 +30,7 @@ def test_replay_of_a_shrunken_job_has_its_digest_despite_a_crash(start_cluster, 
     cluster.run_command("drain", "machine-3", "--undo")
     original = cluster.export_job(job_id, tmp_path / "original", "--checkpoint")
     summary = original.read_summary()
-    assert (summary["workers"], summary["digest_comparable"]) == (3, True)
+    assert not summary["digest_comparable"]
 
     replay_id = cluster.run_command("submit", dataset, "--replay", original.path).stdout.strip()
     cluster.wait_for_saved_step(replay_id)
@@ -38,6 +38,9 @@ def test_replay_of_a_shrunken_job_has_its_digest_despite_a_crash(start_cluster, 
     cluster.restart_process("worker-2")
     replay = cluster.finish_job(replay_id, tmp_path / "replay")
     assert replay.read_digest() == original.read_digest()
+    expected = [record.get("partition_map") for record in original.read_history()]
+    assert sum(map(bool, expected)) >= 2
+    assert [record.get("partition_map") for record in replay.read_history()] == expected
 
 
 def test_paused_worker_stops_the_job_within_the_bound_and_is_named(start_cluster, dataset):

@@ -107,7 +107,7 @@ def test_a_resumed_job_continues_on_the_workers_that_remain(start_cluster, small
     cluster.kill_process("worker-2")
     cluster.run_command("resume", job.job_id)
     assert job.wait_for_fields(state="running")["workers"] == 2
-    assert job.stop_and_export(tmp_path).read_summary()["digest_comparable"]
+    assert not job.stop_and_export(tmp_path).read_summary()["digest_comparable"]
 
 
 def test_failover_keeps_the_generation_and_the_steps_rising(start_cluster, small_dataset):

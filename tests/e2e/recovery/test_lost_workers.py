@@ -7,10 +7,12 @@ ENDLESS_FLAGS = ["--steps", 1_000_000, "--checkpoint-interval", 1_000_000]
 MODEL_FLAGS = ["--hidden", 16, "--guard", "off", "--threads", 1]
 
 
-@pytest.mark.parametrize("spare_count", [0, 1])
-def test_survivors_save_and_archive_their_step(start_cluster, small_dataset, tmp_path, spare_count):
+@pytest.mark.parametrize(("staleness", "spare_count"), [(0, 1), (8, 0)], ids=["no-caches", "new-map"])
+def test_survivors_save_and_archive_their_step(
+    start_cluster, small_dataset, tmp_path, staleness, spare_count
+):
     cluster = start_cluster("--failure-timeout", 3, machines=4 + spare_count)
-    flags = [*MODEL_FLAGS, "--staleness", 0]
+    flags = [*MODEL_FLAGS, "--staleness", staleness]
     archive_flags = ["--archive-directory", tmp_path / "archive", "--keep-checkpoints", 100]
     job_id = cluster.submit_job(small_dataset, 4, *flags, *ENDLESS_FLAGS, *archive_flags)
     before = cluster.wait_for_progress(job_id, lambda progress: progress["step"] >= 30)
@@ -24,11 +26,11 @@ def test_survivors_save_and_archive_their_step(start_cluster, small_dataset, tmp
     survivor_step = sum(record["generation"] == 1 for record in history)
     assert survivor_step >= before["step"]
     assert history[survivor_step]["max_staleness"] == 0
-    assert RunDirectory(tmp_path / "run").read_summary()["digest_comparable"]
+    assert RunDirectory(tmp_path / "run").read_summary()["digest_comparable"] == (staleness == 0)
 
     (checkpoint,) = (tmp_path / "archive" / job_id).glob(f"step-{survivor_step:010}-*")
     assert {path.name.split(".")[0] for path in checkpoint.iterdir()} == {"manifest", "model"}
-    flags += ["--workers", 4, "--steps", len(history), "--resume-from", checkpoint]
+    flags += ["--workers", 3 + spare_count, "--steps", len(history), "--resume-from", checkpoint]
     run_halograph("train", small_dataset, "--output", tmp_path / "resumed", *flags)
     assert RunDirectory(tmp_path / "resumed").read_digest() == history[-1]["weights_digest"]
 

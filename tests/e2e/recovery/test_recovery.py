@@ -203,7 +203,7 @@ def test_every_process_is_killed_at_once(start_job):
 
 
 def test_damaged_files_are_replaced_by_their_replicas_at_a_restore(start_job):
-    job = start_job(*CHECKPOINT_FLAGS, "--rebalance", "off")
+    job = start_job(*CHECKPOINT_FLAGS)
     name = job.stall_job()
     for path in job.get_worker_directory(name).glob("jobs/*/cache-*.piece"):
         flip_last_bit(path)
@@ -214,7 +214,7 @@ def test_damaged_files_are_replaced_by_their_replicas_at_a_restore(start_job):
 
 
 def test_caches_are_rebuilt_when_both_replicas_are_gone(start_job):
-    job = start_job("--rebalance", "off", failure_timeout=3)
+    job = start_job(failure_timeout=3)
     # With only this checkpoint, none can be committed after the crash.
     job.wait_for_step(100)
     job.cluster.send_request("POST", f"/v1/jobs/{job.job_id}/checkpoint")
@@ -267,7 +267,7 @@ def test_nothing_is_saved_on_a_disk_that_refuses_writes(start_job):
 
 
 def test_sigterm_saves_a_checkpoint_before_the_worker_exits(start_job):
-    job = start_job("--rebalance", "off")
+    job = start_job()
     step = job.wait_for_step(50)["step"]
     name = job.get_worker_name(1)
     job.cluster.kill_process(name, signal.SIGTERM)

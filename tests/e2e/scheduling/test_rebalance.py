@@ -2,13 +2,14 @@
 
 import os
 import shutil
-import signal
 import time
 
+import numpy as np
 import pytest
 from e2e_support import (
     EndlessJob,
     make_community_graph,
+    make_high_cut_graph,
     prepare_graph,
     start_halograph,
     wait_until,
@@ -46,6 +47,12 @@ def wait_for_partition(job, index, is_reached):
     return job.cluster.wait_for_progress(job.job_id, is_progress_reached, timeout=240)
 
 
+def compute_late_accuracy(run):
+    """The mean of the last five evaluations."""
+    records = [record for record in run.read_history() if "validation_accuracy" in record]
+    return np.mean([record["validation_accuracy"] for record in records[-5:]])
+
+
 def list_replica_machines(job):
     pieces = job.cluster.get_json(f"/v1/jobs/{job.job_id}/checkpoint")["pieces"]
     return [{replica["machine"] for replica in piece["replicas"]} for piece in pieces]
@@ -73,15 +80,17 @@ def test_spare_replaces_a_straggler_without_changing_the_weights(start_cluster, 
     job.assert_matches_undisturbed_run(tmp_path)
 
 
-def test_straggler_leaves_and_returns_without_changing_the_weights(start_cluster, dataset, tmp_path):
+def test_shards_leave_a_straggler_and_return_when_it_recovers(start_cluster, dataset, tmp_path):
     cluster = start_cluster(*FAILURE_TIMEOUT, machines=3)
     job = EndlessJob(cluster, dataset, 3, *WIDE_MODEL)
-    workers = job.get_workers()
-    with slow_down_worker(cluster, workers[1]):
-        job.wait_for_fields(state="running", workers=2)
-    assert job.get_workers() == workers[::2]
-    assert job.wait_for_fields(state="running", workers=3)["recovery_count"] == 0
-    job.assert_matches_undisturbed_run(tmp_path)
+    with slow_down_worker(cluster, job.get_workers()[1]):
+        progress = wait_for_partition(job, 1, lambda partition: partition["work_share"] < 0.6)
+    assert [partition["work_share"] for partition in progress["partitions"][::2]] == [1, 1]
+    wait_for_partition(job, 1, lambda partition: partition["work_share"] == 1)
+    summary = job.stop_and_export(tmp_path).read_summary()
+    assert summary["rebalance_count"] >= 2
+    assert summary["recovery_count"] == 0
+    assert not summary["digest_comparable"]
 
 
 @pytest.mark.usefixtures("two_cores")
@@ -89,10 +98,9 @@ def test_oversubscribed_host_moves_only_a_real_straggler(start_cluster, dataset)
     cluster = start_cluster(machines=6)
     job = EndlessJob(cluster, dataset, 6, *WIDE_MODEL)
     assert job.advance_steps(80)["generation"] == 1
-    workers = job.get_workers()
-    with slow_down_worker(cluster, workers.pop(1)):
-        job.wait_for_fields(state="running", workers=5)
-    assert job.get_workers() == workers
+    with slow_down_worker(cluster, job.get_workers()[1]):
+        progress = wait_for_partition(job, 1, lambda partition: partition["work_share"] < 1)
+    assert [partition["work_share"] for partition in progress["partitions"]].count(1) == 5
 
 
 def test_short_pauses_move_nothing(start_cluster, dataset):
@@ -113,27 +121,14 @@ def test_job_continues_without_a_lost_worker_and_takes_it_back(start_cluster, da
     job = EndlessJob(cluster, dataset, 3)
     saved_step = job.save_checkpoint()["saved_step"]
     cluster.kill_process("worker-2")
+    assert "worker-2 was lost" in job.wait_for_fields(state="stalled")["reason"]
     assert job.wait_for_fields(state="running", workers=2)["step"] >= saved_step
     job.save_checkpoint()
     cluster.restart_process("worker-2")
-    assert job.wait_for_fields(state="running", workers=3)["recovery_count"] == 1
-    job.assert_matches_undisturbed_run(tmp_path)
-
-
-@pytest.mark.parametrize("spare_count", [0, 1])
-def test_worker_that_shuts_down_hands_its_blocks_over(start_cluster, dataset, tmp_path, spare_count):
-    cluster = start_cluster("--failure-timeout", 30, machines=3 + spare_count)
-    job = EndlessJob(cluster, dataset, 3, "--blocks", 6, "--exchange", "corrected")
-    job.advance_steps(5)
-    leaving_worker = job.get_workers()[1]
-    cluster.kill_process(leaving_worker, signal.SIGTERM)
-    progress = job.wait_for_fields(state="running", generation=2)
-    assert (progress["workers"], progress["recovery_count"]) == (2 + spare_count, 0)
-    for worker in job.get_workers():
-        assert "setup took" not in cluster.get_log_path(worker).read_text().split("starting generation 2")[1]
-    cluster.restart_process(leaving_worker)
-    job.advance_steps(10)
-    job.assert_matches_undisturbed_run(tmp_path)
+    job.wait_for_fields(state="running", workers=3)
+    summary = job.stop_and_export(tmp_path).read_summary()
+    assert summary["recovery_count"] == 1
+    assert not summary["digest_comparable"]
 
 
 def test_job_finishes_after_a_machine_is_destroyed(start_cluster, dataset, tmp_path):
@@ -149,7 +144,7 @@ def test_job_finishes_after_a_machine_is_destroyed(start_cluster, dataset, tmp_p
     run = cluster.finish_job(job_id, tmp_path)
     assert [record["step"] for record in run.read_history()] == list(range(1, 601))
     summary = run.read_summary()
-    assert (summary["workers"], summary["digest_comparable"]) == (4, True)
+    assert (summary["workers"], summary["digest_comparable"]) == (4, False)
     assert summary["validation_accuracy"] > 0.9
 
 
@@ -206,6 +201,26 @@ def test_drain_without_a_spare_shrinks_the_job_until_it_is_undone(start_cluster,
     assert job.get_workers() == ["worker-0", "worker-2"]
     cluster.run_command("drain", "machine-1", "--undo")
     assert job.wait_for_fields(state="running", workers=3)["recovery_count"] == 0
+
+
+def test_accuracy_on_a_high_cut_graph_survives_ten_moves(start_cluster, tmp_path):
+    high_cut_dataset = prepare_graph(make_high_cut_graph(), tmp_path)
+    cluster = start_cluster(machines=12)
+    # The narrow model does not overfit, so its accuracy is stable however many steps the moves take.
+    flags = ("--hidden", 8, "--guard", "off", "--evaluation-interval", 10)
+    job = EndlessJob(cluster, high_cut_dataset, 12, *flags)
+    for machine_index in range(10):
+        job.advance_steps(10)
+        cluster.run_command("drain", f"machine-{machine_index}")
+    job.advance_steps(50)
+    run = job.stop_and_export(tmp_path / "moved")
+    summary = run.read_summary()
+    assert (summary["rebalance_count"], summary["workers"]) == (10, 2)
+    flags += ("--steps", len(run.read_history()), "--threads", 1, "--staleness", 0)
+    job_id = cluster.submit_job(high_cut_dataset, 2, *flags)
+    expected = compute_late_accuracy(cluster.finish_job(job_id, tmp_path / "synchronous"))
+    assert expected > 0.8
+    assert compute_late_accuracy(run) > expected - 0.01
 
 
 def test_drain_says_why_it_cannot_finish(start_cluster, small_dataset):

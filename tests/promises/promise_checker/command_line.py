@@ -200,7 +200,7 @@ def build_parser() -> argparse.ArgumentParser:
             command.add_argument(
                 "--replay-all",
                 action="store_true",
-                help="replay the disturbed jobs with a comparable digest",
+                help="also replay disturbed jobs with a comparable digest",
             )
     return parser
 

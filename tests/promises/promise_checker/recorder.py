@@ -49,7 +49,8 @@ class RecorderOptions:
     poll_interval: float = 0.1
     # A job that saves no step for this long is cancelled, and counts as a violation.
     progress_timeout: float = 300
-    replays_all: bool = False  # the disturbed jobs whose digest is comparable
+    # Otherwise a disturbed job is replayed only if its digest is not comparable.
+    replays_all: bool = False
 
 
 def start_thread(function: Callable[..., object], *arguments: object) -> threading.Thread:
@@ -259,7 +260,7 @@ class JobRecorder:
             summary = self._record_run(
                 "result", job_id, self._run_export(job_id, run_directory), run_directory
             )
-            if summary and forces_replay and summary["digest_comparable"]:
+            if summary and (forces_replay or not summary["digest_comparable"]):
                 self._replay_executor.submit(self._replay_job, job_id, run_directory, stack.pop_all())
             return summary is not None
 

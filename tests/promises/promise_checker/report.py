@@ -26,7 +26,7 @@ class Promise(enum.Enum):
     )
     EACH_STEP_ONCE = "the history has each step once"
     EACH_PASS_ONCE = "each computed pass joins exactly one update"
-    SAME_REPLAY = "a replayed job has its replay's history and predictions"
+    SAME_REPLAY = "a job whose digest is not comparable has its replay's history and predictions"
     SAME_DIGEST = "each step's digest equals the undisturbed run's"
     SAME_RESULTS = "a job with a comparable digest has the undisturbed run's history and predictions"
     JUSTIFIED_DIVERGENCE = "digests differ only after a new partition map or the loss of a cache's replicas"

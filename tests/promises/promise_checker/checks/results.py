@@ -54,6 +54,20 @@ def check_history(job: JobEvidence, result: Record, report: Report) -> None:
             )
 
 
+def may_map_have_changed(job: JobEvidence, generation: int) -> bool:
+    """False without rebalancing, or if replies show the first map in each generation up to `generation`."""
+    if not job.submission["config"].get("rebalance", True):
+        return False
+    first_map = [1] * job.submission["workers"]
+    unchanged_generations = {
+        reply["body"]["generation"]
+        for reply in job.get_replies("progress")
+        if reply["body"]["state"] == "running"
+        and [partition["work_share"] for partition in reply["body"]["partitions"]] == first_map
+    }
+    return not unchanged_generations >= set(range(2, generation + 1))
+
+
 def list_generation_starts(job: JobEvidence) -> Iterator[tuple[float, int, int]]:
     """Yields the time, generation and worker count of each start that a log shows."""
     for reply in job.get_replies("logs"):
@@ -79,9 +93,9 @@ def find_restore_time(job: JobEvidence, generation: int) -> float:
 
 
 def compute_min_wait_seconds(job: JobEvidence) -> float:
-    """The grace period, unless the job may be rebalanced."""
+    """The grace period, unless the job may be rebalanced and may use stale rows."""
     config, timeout = job.submission["config"], float(job.submission["failure_timeout"])
-    if not config.get("rebalance", True):
+    if config.get("staleness") == 0 or config.get("exchange") == "exact" or not config.get("rebalance", True):
         return 3 * timeout
     return min(max(3, 0.3 * timeout), timeout)
 
@@ -156,7 +170,10 @@ def check_divergence(
     is_rebuilt = summary["cache_rebuild_count"] > 0
     if summary["digest_comparable"]:
         report.check_promise(Promise.SAME_DIGEST, False, message)
-    elif not job.submission["config"].get("blocks") and was_resized(job, first["generation"]):
+    elif not job.submission["config"].get("blocks") and (
+        was_resized(job, first["generation"])
+        or (summary["rebalance_count"] > 0 and may_map_have_changed(job, first["generation"]))
+    ):
         report.confirmed_counts[Promise.JUSTIFIED_DIVERGENCE] += 1
     elif is_rebuilt and not evidence.records["fault"]:
         report.undecided_counts[Promise.JUSTIFIED_DIVERGENCE] += 1
