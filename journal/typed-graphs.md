@@ -32,3 +32,17 @@ A first GraphSAGE layer depends only on static aggregates, so a captured model c
 | | Yes | 53.8 ± 1.2 | 55.9 ± 3.4 |
 
 The last column is of an earlier script for the same model. With `--peer`, this one gives 82.1 ± 4.3 and 43.4 without embeddings. Freebase has no features, so its model is almost constant without them.
+
+## Step times
+
+`python -m bench.models.typed_speed --nodes 600000 --relation-nodes 200000 --degrees 10`: two GraphSAGE layers of width 64, on one core of a heavily loaded machine. These are medians and ranges of three alternating runs.
+
+With 4 types, 600,000 nodes and 6.7 million edges, a step took 0.71 s (0.58 to 0.84), and 5.8 s (5.4 to 6.6) in PyTorch Geometric with jemalloc. The script's default of 5 million nodes has not been run.
+
+| The same 2 million edges as | Step, ms | Ratio |
+|---|---|---|
+| One relation | 160 (80 to 180) | 1 |
+| Eight relations among two types | 318 (239 to 377) | 2.0 |
+| Eight relations within one type | 552 (533 to 980) | 3.5 |
+
+Single runs under less load gave the ratios 1.8 and 4.8. **The goal of at most 2 is missed within one type.** Each relation has its own weights, so a node's row is multiplied 9 times instead of twice, and the products dominate the profile. Skipping the rows without an edge of a relation would help only where most have none.
