@@ -134,6 +134,7 @@ class Benchmark:
             for variant in arguments.variants:
                 time_variant = peers.get(variant, functools.partial(self.time_halograph, variant))
                 runs.setdefault(variant, []).append(time_variant(target, seed))
+                print(f"{variant}, seed {seed}: {runs[variant][-1]['job_seconds']:.2f} s", flush=True)
         print(f"target_accuracy {target:.5f}")
         for variant, summaries in runs.items():
             print_runs(variant, summaries)

@@ -57,8 +57,27 @@ Validation accuracy after 400 steps or an early stop, as the mean of two seeds, 
 | | Adam | 37.4 | 29.9 | 33.7 | 35.5 |
 | | Adam, averaged | 37.5 | 30.9 | 34.3 | 35.7 |
 
-The average spans a twelfth of the steps, as the whitened optimizer's does. It never hurt, so every job with batches has it. Adam was still up to 3 points behind with 1,024 rows, so the default steps grow with the square root of the batches per epoch. The limit of 2,000 is a judgment.
+The average spans a twelfth of the steps, as the whitened optimizer's does. It never hurt, so every job with batches has it. Adam was still up to 3 points behind with 1,024 rows, so the default steps grow with the square root of the batches per epoch. The limit of 2,000 is a judgment. With those steps, three new seeds [end within half a point](../docs/benchmarks.md#batches) of the jobs without batches or above them, on average. On high-cut, such an Adam job takes longer than one without batches.
 
 ## Evaluations
 
 On 4 million nodes and four workers, a step of 4,096 rows took 42 ms and an evaluation about 0.55 s, so a training row costs as much as 75 evaluated nodes. The default interval assumes 32. Evaluating a sample of the validation nodes was not built, because `--target-metric` and the best model would then follow its noise.
+
+## The estimate of `plan`
+
+It multiplies the field's share of the rows and edges by 3, or by 1.5 for a program. Those factors were guesses from a profile, in which planning and page faults took over half of a step. These are a batch's step over a full one, from single jobs on a loaded host:
+
+| Graph | Batch | Predicted | Adam | Whitened |
+|---|---|---|---|---|
+| High-cut | 1,024; 4,096 | 0.83; 1.44 | 0.27; 0.55 | 0.45; 0.91 |
+| Far-signal | 1,024; 4,096 | 0.07; 0.27 | 0.10; 0.25 | 0.06; 0.16 |
+| Far-signal, GATv2 | 1,024 | 0.06 | 0.06 | |
+| Paris | 1,024; 4,096 | 0.18; 0.61 | 0.30; 0.80 | 0.18; 0.49 |
+
+GAT's batch of 1,024 on far-signal took 0.22 of its tiled full step.
+
+## Against DistDGL
+
+[The benchmarks](../docs/benchmarks.md#batches) have the times. The aim was a factor of 3 on 4 and 20 million nodes. **The medians miss it narrowly on 4 million,** though two of three seeds reach it. Of the job's 9.4 s, the set-up takes 2.7, evaluations 2.0 and the results 0.5, which repeat the last evaluation. **On 20 million nodes there is no result:** the comparison on 16 workers exceeded its limit of 700 s before it printed anything.
+
+DGL 2.3.0 and PyTorch 2.3.1 came from conda-forge, with torchdata 0.7.1. The peer has Halograph's partitions and node order in GraphBolt's format, one server and one trainer per core, a precomputed first aggregate, fanouts of 15 and 40, 256 seeds per trainer, and a rate of 0.07 that falls from step 170. Those were the best of eight settings for a target of 93.3% on another graph, and were not tuned again. A preloaded `mkl_serv_intel_cpu_true` selected MKL's faster code path. Its time is that of the earlier of two running averages to reach the target, found by bisection among snapshots of every tenth step.
