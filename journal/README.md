@@ -181,6 +181,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [simulation](simulation.md) | A seeded simulation runs the real workers and coordinators in one process. | Current |
 | [simulated-storage-faults](simulated-storage-faults.md) | The simulation injects storage faults, and checks each deletion when it happens. | Current, except for the lists of machines, which [restart-rule](restart-rule.md) replaced |
 | [promise-checker](promise-checker.md) | A separate program checks the guarantees from clients' records and workers' files. | Current |
+| [promise-checker-0.5](promise-checker-0.5.md) | The first check of 0.5.0's promises, with forecasts, batches and node embeddings. | Current |
 | [sanitizers-and-libraries](sanitizers-and-libraries.md) | Sanitized builds replace oneTBB with plain threads, and the code follows each library's contract. | Current |
 | [continuous-integration](continuous-integration.md) | Cheaper sanitized builds and a newer clang-tidy shorten CI. | Current |
 

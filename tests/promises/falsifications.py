@@ -406,3 +406,30 @@ CORRECTED_FALSIFICATIONS = [
     (Promise.EACH_PASS_ONCE, run_blocks_on_two_workers),
     (Promise.EACH_PASS_ONCE, omit_pass_of_one_block),
 ]
+
+
+def export_other_node_embeddings(job):
+    job.result["node_embeddings_digest"] = "0"
+
+
+def omit_best_node_embeddings(job):
+    job.result["best_node_embeddings_digest"] = None
+
+
+def omit_pieces_of_last_block(job):
+    suffix = f"-{job.submission['config']['blocks'] - 1}"
+    for reply in job.get_replies("checkpoint"):
+        reply["body"]["pieces"] = [p for p in reply["body"]["pieces"] if not p["name"].endswith(suffix)]
+
+
+def lower_error_of_first_evaluation(job):
+    next(entry for entry in job.result["history"] if "validation_mae" in entry)["validation_mae"] = 0
+
+
+# For a forecasting job with node embeddings and a fixed number of blocks.
+FORECAST_FALSIFICATIONS = [
+    (Promise.NODE_EMBEDDINGS, export_other_node_embeddings),
+    (Promise.NODE_EMBEDDINGS, omit_best_node_embeddings),
+    (Promise.CONSISTENT_MANIFEST, omit_pieces_of_last_block),
+    (Promise.BEST_MODEL, lower_error_of_first_evaluation),
+]

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from e2e_support import LocalCluster, make_community_graph, prepare_graph, train_graph, wait_until
-from falsifications import CORRECTED_FALSIFICATIONS, FALSIFICATIONS
+from falsifications import CORRECTED_FALSIFICATIONS, FALSIFICATIONS, FORECAST_FALSIFICATIONS
 from promise_checker.checker import check_evidence
 from promise_checker.checks.traces import check_job_traces
 from promise_checker.evidence import Evidence, load_records
@@ -135,9 +135,20 @@ def test_promises_hold_for_corrected_jobs_with_the_mixed_format_and_moving_block
 
 
 def test_promises_hold_with_node_embeddings(tmp_path):
-    config = {"node_embeddings": 4, "exchange": "corrected", "precision": "fp32"}
-    faults = ["kill_worker", "drain_without_spare", "lose_cache"]
-    run_checker(tmp_path / "run", "--no-namespaces", "--config", json.dumps(config), "--faults", *faults)
+    flags = ["--no-namespaces", "--workload", "embeddings"]
+    run_checker(tmp_path / "run", *flags, "--faults", "kill_worker", "drain_without_spare", "lose_cache")
+
+
+def test_promises_hold_for_forecasts_with_node_embeddings_and_moving_blocks(tmp_path, monkeypatch):
+    monkeypatch.setenv("HALOGRAPH_RANDOM_MOVE_SEED", "1")
+    flags = ["--no-namespaces", "--workload", "forecast", "--faults", "kill_worker"]
+    summaries = run_checker(tmp_path / "run", *flags, expects_stale_rows=False)
+    assert any(summary["moved_block_count"] > 0 for summary in summaries)
+    records = [record for record in load_records(tmp_path / "run/records") if record["type"] != "trace"]
+    for promise, falsify_job in FORECAST_FALSIFICATIONS:
+        evidence = Evidence(copy.deepcopy(records), 0.001)
+        falsify_job(next(job for job in evidence.jobs.values() if job.submission["role"] == "disturbed"))
+        assert promise in check_evidence(evidence).violations, falsify_job.__name__
 
 
 def test_promises_hold_for_background_jobs(tmp_path):

@@ -9,6 +9,7 @@ from .checks.coverage import check_coverage
 from .checks.evaluations import check_evaluations
 from .checks.graceful_stops import check_graceful_stops
 from .checks.holdings import Holdings
+from .checks.node_embeddings import check_node_embeddings
 from .checks.replays import check_replays
 from .checks.replies import check_replies
 from .checks.resources import check_resources
@@ -30,6 +31,7 @@ def check_evidence(evidence: Evidence) -> Report:
     check_traces(evidence, report)
     check_results(evidence, holdings, report)
     check_replays(evidence, report)
+    check_node_embeddings(evidence, report)
     check_evaluations(evidence, report)
     check_resources(evidence, report)
     check_coverage(evidence, report)

@@ -77,6 +77,14 @@ def compute_weights_digest(path: Path) -> str | None:
     return hashlib.sha256(b"".join(tensors)).hexdigest()
 
 
+def compute_embeddings_digests(run_directory: Path) -> dict[str, str | None]:
+    """No weights digest covers node embeddings."""
+    return {
+        f"{name}_digest": compute_file_digest(run_directory / f"{name}.npy")
+        for name in ("node_embeddings", "best_node_embeddings")
+    }
+
+
 def read_run(directory: Path) -> tuple[dict[str, Any], list[dict[str, Any]]]:
     """Returns the summary and the history."""
     history = list(map(json.loads, (directory / "history.jsonl").read_text().splitlines()))
@@ -267,7 +275,8 @@ class JobRecorder:
     def _replay_job(self, job_id: str, run_directory: Path, cleanup: contextlib.ExitStack) -> None:
         with cleanup:
             self._record_replay(job_id, run_directory)
-            self._evaluate_best_model(job_id, run_directory)
+            if "window" not in self._workload.config:
+                self._evaluate_best_model(job_id, run_directory)
 
     def _record_replay(self, job_id: str, run_directory: Path) -> None:
         """The replay has a temporary cluster on this host, which no fault reaches."""
@@ -309,5 +318,6 @@ class JobRecorder:
             predictions_digest=compute_file_digest(run_directory / "predictions.npy"),
             model_digest=compute_weights_digest(run_directory / "model.safetensors"),
             best_model_digest=compute_weights_digest(run_directory / "best_model.safetensors"),
+            **compute_embeddings_digests(run_directory),
         )
         return summary

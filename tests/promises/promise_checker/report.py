@@ -29,6 +29,7 @@ class Promise(enum.Enum):
     SAME_REPLAY = "a job whose digest is not comparable has its replay's history and predictions"
     SAME_DIGEST = "each step's digest equals the undisturbed run's"
     SAME_RESULTS = "a job with a comparable digest has the undisturbed run's history and predictions"
+    NODE_EMBEDDINGS = "a job's node embeddings equal those of the undisturbed run, or of its replay"
     JUSTIFIED_DIVERGENCE = "digests differ only after a new partition map or the loss of a cache's replicas"
     EVALUATIONS = "each due step has its metrics, over all nodes"
     BEST_MODEL = "the best model has the weights and the metrics of the best evaluation"

@@ -1,7 +1,7 @@
 """Compares the checkpoints that the API reported with the files that the auditors saw."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from ..evidence import Evidence, JobEvidence
@@ -70,7 +70,8 @@ def find_checkpoints(job: JobEvidence, tolerance: float) -> list[SavedCheckpoint
     return checkpoints
 
 
-def check_manifests(checkpoint: SavedCheckpoint, has_node_embeddings: bool, report: Report) -> None:
+def check_manifests(checkpoint: SavedCheckpoint, config: Record, report: Report) -> None:
+    """No run gives a job more workers than its `blocks`, so that setting fixes the number of pieces."""
     contents = {
         (manifest["generation"], *sorted((p["name"], p["step"], p["checksum"]) for p in pieces))
         for manifest in checkpoint.manifests
@@ -79,12 +80,11 @@ def check_manifests(checkpoint: SavedCheckpoint, has_node_embeddings: bool, repo
     pieces = checkpoint.manifests[0]["pieces"]
     names = {piece["name"] for piece in pieces}
     expected_names = {"model"}
-    for kind in ("cache", "results"):
-        expected_names |= {f"{kind}-{index}" for index in range(sum(n.startswith(kind) for n in names))}
-    if has_node_embeddings:
-        # Such a job saves every step with a cache piece for each block, unless a fault has taken those.
-        block_count = max(sum(name.startswith(kind) for name in names) for kind in ("cache", "embeddings"))
-        expected_names |= {f"embeddings-{index}" for index in range(max(block_count, 1))}
+    piece_counts = Counter(name.partition("-")[0] for name in names)
+    block_count = config.get("blocks") or max(piece_counts.values())
+    kinds = [kind for kind in ("cache", "results") if piece_counts[kind]]
+    kinds += ["embeddings"] if config.get("node_embeddings") else []
+    expected_names |= {f"{kind}-{index}" for kind in kinds for index in range(block_count)}
     report.check_promise(
         Promise.CONSISTENT_MANIFEST,
         len(contents) == 1
@@ -331,7 +331,7 @@ def check_checkpoints(evidence: Evidence, holdings: Holdings, report: Report) ->
     for job in evidence.jobs.values():
         check_final_replicas(evidence, holdings, job, report)
         for checkpoint in find_checkpoints(job, evidence.clock_tolerance):
-            check_manifests(checkpoint, job.submission["config"].get("node_embeddings", 0) > 0, report)
+            check_manifests(checkpoint, job.submission["config"], report)
             check_survivor_checkpoint(evidence, holdings, job, checkpoint, report)
             if job.submission["role"] == "disturbed":
                 replica_checker.check_checkpoint(checkpoint)

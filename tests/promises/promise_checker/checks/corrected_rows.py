@@ -15,6 +15,9 @@ class RowVersions:
     restored_mask: int | None = None
 
     def apply_frame(self, event: Record) -> None:
+        if event["is_keyframe"]:
+            # With batches, the previous frame may have had more rows.
+            self.row_masks, self.restored_mask = {}, None
         all_rows = (1 << event["row_count"]) - 1
         bitmap = int.from_bytes(bytes.fromhex(event["corrected_rows"]), "little")
         new_rows = all_rows if event["is_keyframe"] else bitmap

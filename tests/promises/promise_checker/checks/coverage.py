@@ -13,6 +13,7 @@ SUMMARY_COUNTS = {
     "steps": "steps",
     "recoveries": "recovery_count",
     "moves": "rebalance_count",
+    "moved blocks": "moved_block_count",
     "cache rebuilds": "cache_rebuild_count",
     "preemptions": "preemption_count",
     "comparable digests": "digest_comparable",
@@ -78,6 +79,8 @@ def check_coverage(evidence: Evidence, report: Report) -> None:
         required_promises += [Promise.TRACED_STALENESS, Promise.TRACE_MATCHES]
     if any(job.submission["config"].get("archive_directory") for job in jobs):
         required_promises.append(Promise.ARCHIVED)
+    if any(job.submission["config"].get("node_embeddings") for job in jobs):
+        required_promises.append(Promise.NODE_EMBEDDINGS)
     require_confirmations(required_promises, report)
     report.feature_counts.update(requests=len(evidence.records["request"]))
     for job in jobs:

@@ -11,6 +11,16 @@ SPLITS = ("train", "validation", "test")
 MAX_ACCURACY_DIFFERENCE = 0.005
 
 
+def is_forecast(summary: Record) -> bool:
+    return "series" in summary["dataset_info"]
+
+
+def get_validation_score(summary: Record, metrics: Record) -> float:
+    """The selection metric in `metrics`, negated if it is an error, so that higher is better."""
+    value: float = metrics[summary["selection_metric"]]
+    return -value if is_forecast(summary) else value
+
+
 def check_schedule(job_id: str, summary: Record, evaluations: list[Record], report: Report) -> None:
     interval = summary["config"]["evaluation_interval"]
     expected_steps = set(range(interval, summary["steps"] + 1, interval))
@@ -32,11 +42,13 @@ def check_best_model(job: JobEvidence, result: Record, evaluations: list[Record]
     summary = result["summary"]
     if summary["exported_model"] == "unaveraged":
         evaluations = [*evaluations, {**summary, "step": summary["steps"]}]
-    best = max(evaluations, key=lambda entry: entry["validation_accuracy"])
+    best = max(evaluations, key=lambda entry: get_validation_score(summary, entry))
+    # The history of a forecast omits the metrics of single steps of the horizon.
+    best_metrics = {key: value for key, value in summary["best_metrics"].items() if "_at_" not in key}
     report.check_promise(
         Promise.BEST_MODEL,
         summary["best_step"] == best["step"]
-        and summary["best_metrics"].items() <= best.items()
+        and best_metrics.items() <= best.items()
         and result["best_model_digest"] == best["weights_digest"],
         f"{job.job_id} has best_step {summary['best_step']}, best_metrics {summary['best_metrics']} and "
         f"the digest {result['best_model_digest']}, but the best entry of its history is {best}",
@@ -50,14 +62,15 @@ def check_best_model(job: JobEvidence, result: Record, evaluations: list[Record]
         )
 
 
-def check_reported_metrics(job: JobEvidence, history: list[Record], report: Report) -> None:
+def check_reported_metrics(job: JobEvidence, result: Record, report: Report) -> None:
     """Skips a best_step that a rollback discarded after the reply."""
+    history, metric_name = result["history"], result["summary"]["selection_metric"]
     keys = ("generation", "best_step", "best_metric")
     for generation, step, metric in {tuple(map(r["body"].get, keys)) for r in job.get_replies("progress")}:
         if step and step <= len(history) and history[step - 1]["generation"] <= generation:
             report.check_promise(
                 Promise.BEST_MODEL,
-                history[step - 1].get("validation_accuracy") == metric,
+                history[step - 1].get(metric_name) == metric,
                 f"{job.job_id} reported best_metric {metric} in generation {generation} for",
                 history[step - 1],
             )
@@ -67,10 +80,10 @@ def check_evaluations(evidence: Evidence, report: Report) -> None:
     for job in evidence.jobs.values():
         if job.result:
             summary, history = job.result["summary"], job.result["history"]
-            evaluations = [entry for entry in history if "validation_accuracy" in entry]
+            evaluations = [entry for entry in history if summary["selection_metric"] in entry]
             check_schedule(job.job_id, summary, evaluations, report)
-            for entry in evaluations:
+            for entry in () if is_forecast(summary) else evaluations:
                 check_node_counts(job.job_id, summary, entry, report)
             if evaluations:
                 check_best_model(job, job.result, evaluations, report)
-            check_reported_metrics(job, history, report)
+            check_reported_metrics(job, job.result, report)

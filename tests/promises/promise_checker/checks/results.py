@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from ..evidence import Evidence, JobEvidence
 from ..records import Record
 from ..report import Promise, Report
+from .evaluations import get_validation_score, is_forecast
 from .holdings import Holdings
 from .replies import get_saved_step
 
@@ -21,7 +22,7 @@ def follows_last_step(summary: Record, last_entry: Record) -> bool:
         return bool(summary["weights_digest"] == last_entry["weights_digest"])
     return bool(
         summary["weights_digest"] != last_entry["weights_digest"]
-        and summary["validation_accuracy"] > last_entry["validation_accuracy"]
+        and get_validation_score(summary, summary) > get_validation_score(summary, last_entry)
     )
 
 
@@ -194,13 +195,14 @@ def check_other_results(evidence: Evidence, job: JobEvidence, result: Record, re
     difference = next(((a, b) for a, b in pairs if a | {"generation": 0} != b | {"generation": 0}), None)
     report.check_promise(Promise.SAME_RESULTS, not difference, job.job_id, "differs at", difference)
     if result["summary"]["is_finished"]:
-        is_equal = result["predictions_digest"] == reference["predictions_digest"] is not None
-        report.check_promise(Promise.SAME_RESULTS, is_equal, job.job_id, "has other predictions")
+        for key in ("predictions_digest", "model_digest"):
+            is_equal = result[key] == reference[key] is not None
+            report.check_promise(Promise.SAME_RESULTS, is_equal, job.job_id, "has another", key)
 
 
 def check_accuracy(evidence: Evidence, job: JobEvidence, summary: Record, report: Report) -> None:
     reference = evidence.find_result(job.submission["label"], "synchronous")
-    if reference is None or not summary["is_finished"]:
+    if reference is None or not summary["is_finished"] or is_forecast(summary):
         report.undecided_counts[Promise.ACCURACY] += 1
         return
     accuracy, expected = summary["validation_accuracy"], reference["summary"]["validation_accuracy"]

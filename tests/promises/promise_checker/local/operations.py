@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 from e2e_support import BINARY, wait_until
+from e2e_support.series import read_manifest
 
 from ..api_client import Reply
 from ..recorder import compute_weights_digest
@@ -111,11 +112,12 @@ def resize_job(targets: Targets, killed_nodes: list[Node]) -> Injection:
 
 
 def export_running_job(targets: Targets, killed_nodes: list[Node]) -> Injection:
-    """The scores need a short job, which preempts others."""
+    """The scores need a short job, which preempts others. A forecast has no scores."""
     job_id = draw_running_job(targets, "")["job_id"]
     with tempfile.TemporaryDirectory() as directory:
         run_directory = Path(directory, "run")
-        command = [BINARY, "export", job_id, "--checkpoint", "--scores", "--output", run_directory]
+        command = [BINARY, "export", job_id, "--checkpoint", "--output", run_directory]
+        command += [] if "series" in read_manifest(targets.dataset) else ["--scores"]
         command += ["--cluster", targets.cluster.access.cluster_file]
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as export:
             crash_nodes(targets, killed_nodes)

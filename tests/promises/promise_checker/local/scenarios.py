@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from e2e_support import BINARY, make_community_graph, prepare_graph, wait_until
+from e2e_support.series import SensorGraph
 
 from ..administrator import record_administration
 from ..recorder import JobRecorder, RecorderOptions, Workload, start_thread
@@ -49,7 +50,12 @@ def run_faults(
     has_administrator: bool,
 ) -> None:
     shape = replace(SHAPES[shape_name], config=SHAPES[shape_name].config | config)
-    dataset = prepare_graph(shape.make_graph(seed), directory)
+    graph = shape.make_graph(seed)
+    dataset = (
+        graph.prepare_dataset(directory)
+        if isinstance(graph, SensorGraph)
+        else prepare_graph(graph, directory)
+    )
     with contextlib.ExitStack() as stack:
         layout = LAYOUTS[layout_name]
         worker_count = max(sum(shape.worker_counts) + 1, layout.machine_count)

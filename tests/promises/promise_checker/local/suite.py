@@ -23,6 +23,7 @@ MAP_CHANGES = (
     "resize_job",
     "resize_job_and_kill_machine",
 )
+OUTDATED_DISKS = ("old_worker_directory", "empty_worker_directory")
 EXPORTS = ("export_running_job", "export_running_job_and_kill_machine")
 
 
@@ -105,6 +106,25 @@ SCENARIOS = {
         ("corrected steps", "restarts at a stale step", "comparable digests", "traced moves of blocks"),
         (Promise.ACCURACY,),
         workload="main",
+        config={},
+    ),
+    "forecast": Scenario(
+        (*CRASHES, *MAP_CHANGES, *OUTDATED_DISKS, "silence_busy_worker", "isolate_machine"),
+        ("corrected steps", "recoveries", "comparable digests"),
+        workload="forecast",
+        config={},
+    ),
+    "embeddings": Scenario(
+        (*CRASHES, *MAP_CHANGES, *OUTDATED_DISKS, "lose_cache", "flip_bits", "preempt_jobs"),
+        ("restarts at a stale step", "shrinks", "comparable digests"),
+        workload="embeddings",
+        # A job of 120 steps ends before it shrinks.
+        config={"steps": 500, "checkpoint_interval": 23},
+    ),
+    "batches": Scenario(
+        (*CRASHES, *MAP_CHANGES, *OUTDATED_DISKS, "silence_busy_worker", "isolate_machine"),
+        ("corrected steps", "recoveries", "comparable digests"),
+        workload="batches",
         config={},
     ),
 }

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 from e2e_support import Graph, make_community_graph, make_high_cut_graph, run_halograph
 from e2e_support.graphs import move_targets_to_pairs
+from e2e_support.series import SensorGraph, make_sensor_graph
 
 from ..recorder import Workload
 
@@ -18,6 +19,8 @@ MODELS = ("sage", "gcn", "gat", "gin")
 COMMON_CONFIG = {"hidden": 32, "threads": 1, "learning_rate_schedule": "cosine"}
 MIXED_FORMAT_MODELS = ("sage", "gcn", "gin")
 SLOW_WORKER_INDEXES = (0, 3)
+# Checkpoints and evaluations fall on every phase of the keyframes.
+SHORT_JOB_CONFIG = {"hidden": 16, "exchange": "corrected", "checkpoint_interval": 7, "evaluation_interval": 5}
 
 
 def make_low_cut_graph(seed: int) -> Graph:
@@ -74,7 +77,7 @@ def make_road_sensor_graph(seed: int) -> Graph:
 
 @dataclass(frozen=True)
 class Shape:
-    make_graph: Callable[[int], Graph]
+    make_graph: Callable[[int], Graph | SensorGraph]
     # A run without a duration takes the first.
     step_counts: tuple[int, ...]
     # Of the job with a fixed partition map, and of the one with rebalancing.
@@ -130,6 +133,26 @@ SHAPES = {
         worker_counts=(4, 3),
         config={"synchronous_steps": 128},
         slow_worker_indexes=SLOW_WORKER_INDEXES,
+    ),
+    # Windows of a series, with an embedding for each node.
+    "forecast": Shape(
+        lambda seed: make_sensor_graph(seed, node_count=300, sensor_count=200, time_count=240),
+        (80,),
+        config=SHORT_JOB_CONFIG
+        | {"model": "sage", "precision": "fp32", "blocks": 6, "node_embeddings": 4}
+        | {"window": 4, "horizon": 2, "batch_size": 2, "evaluation_windows": 2},
+    ),
+    # Without `blocks`, a shrink sends the embeddings to a new block map.
+    "embeddings": Shape(
+        lambda seed: make_community_graph(node_count=3000, seed=seed),
+        (120,),
+        config=SHORT_JOB_CONFIG | {"model": "sage", "precision": "fp32", "node_embeddings": 4},
+    ),
+    # Each step exchanges other rows.
+    "batches": Shape(
+        lambda seed: make_community_graph(node_count=3000, seed=seed),
+        (120,),
+        config=SHORT_JOB_CONFIG | {"model": "sage", "precision": "mixed", "blocks": 6, "batch_size": 256},
     ),
     # Two history pieces.
     "long": Shape(make_low_cut_graph, (17_000,), config={"checkpoint_interval": 230, "trace_rows": False}),
