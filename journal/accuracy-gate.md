@@ -299,3 +299,11 @@ These are all misses of results in the 20 judged seeds. The lab's model has 40 c
 ### Does the approximation prolong a plateau?
 
 The question, written before the run: with 100 further seeds of that cell, are jobs on the plateau at step 600 more often than references and controls?
+
+**No.** These are seeds 920000 to 920099, on the same graph. A run is on the plateau if its test score is below 60.
+
+| Run | On the plateau at step 300, 400, 500, 600 | Mean gap and its standard error | Over a point behind, ahead | Worst gap |
+|---|---|---|---|---|
+| Reference | 54, 24, 13, 6 | | | |
+| Control | 52, 20, 10, 8 | -0.26 ± 0.72 | 16, 11 | -45.0 |
+| Job | 51, 22, 10, 6 | -0.02 ± 0.68 | 14, 14 | -27.8 |

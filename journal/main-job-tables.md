@@ -129,7 +129,7 @@ The set-up took 4.4 s, of which 1.4 s were CPU time, and 0.55 s of those page fa
 
 **Question:** are whole jobs with the corrected exchange, the mixed format and several blocks per worker no slower than with 0.4.1, on 64 and on 254 machines? That is the gate of each as a default. What does each gain by itself, and which row is then the largest?
 
-**Answer: they are 1.25 to 1.9 times as fast on 64 machines and 1.3 times on 254, after one run on 254 had been slower. The largest row is the wait for whichever machine its host has just stopped.** The speed gate is passed; [the accuracy gate](accuracy-gate.md) is not, so all three stay optional.
+**Answer: they are 1.25 to 1.9 times as fast on 64 machines and 1.3 times on 254, after one run on 254 had been slower. The largest row is the wait for whichever machine its host has just stopped.** The speed gate is passed.
 
 The machines have one core and 400 Mbit/s, and warm dataset caches. *New* is `--exchange corrected --precision mixed`. Runs of one set are in their order.
 
@@ -150,7 +150,7 @@ Equal block counts gave one digest in each set. On the last set, an independent 
 
 ### The table
 
-Commit 00e45513 ran on generator seed 68111 and 64 slower machines, in turn with 0.4.1: [97 to 100 s against 172 to 193 s](../docs/benchmarks.md#the-current-code). This is the second of those jobs, with 256 blocks, of which it moved 60. The limit counts multiply-adds at the workers' measured peak rate.
+Commit 00e45513 ran on generator seed 68111 and 64 slower machines, in turn with 0.4.1: [97 to 100 s against 172 to 193 s](../docs/benchmarks.md#the-main-job). This is the second of those jobs, with 256 blocks, of which it moved 60. The limit counts multiply-adds at the workers' measured peak rate.
 
 | Phase | Rounds | Limit | Half | 90% | Last | Long tail | Computing | Sending | Disk | Waiting for rows | Waiting for slower machines | Host |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
@@ -172,7 +172,9 @@ The typical step took 209 ms, and the slowest 1% at least 530 ms. No machine del
 | The host and sending in the passes | 6 | Hubs' parts summed in the relays |
 | All-reduces | 5 | |
 
-Commit c33a6e68 makes the three settings the defaults of large jobs, averages their weights and deletes the guard. It was not adopted, and its tests have not passed.
+Commit c33a6e68 makes the three settings the defaults of large jobs, averages their weights and deletes the guard. It was adopted once [the gate](accuracy-gate.md#the-third-run) had passed.
+
+On those machines, the defaults of that commit, with the guard, took 159, 192 and 175 s. One run each, with 256 blocks, showed what each part gains by itself: exact rows took 239 s in fp32 and 181 s in the mixed format, and corrected rows 167 s in fp32. With both and 64 blocks that never moved, the job took 118 s.
 
 ### One step on 64 machines
 
@@ -209,6 +211,58 @@ Keeping slow workers out of the relays gains 16%, and choosing the best ones at 
 
 **Question:** how long does the main job take on 64 machines with its defaults, once hubs' parts are summed in the relays and the kernels are faster? What does each change gain, and what does a destroyed machine cost?
 
+**Answer: [80 to 85 s, against 99 to 105 s](../docs/benchmarks.md#the-main-job) for 0.4.1, on Zen 5 machines with generator seed 47713.** Faster processors help 0.4.1 more, because its step waits for all machines once, and this one twice. [Another entry](slowest-machine.md#on-64-machines) has the single changes. No machine was destroyed. During the last two pairs, the run below used other machines of the same pool.
+
+This is the second job of commit 9a199572, which moved 89 blocks.
+
+| Phase | Rounds | Limit | Half | 90% | Last | Long tail | Computing | Sending | Disk | Waiting for rows | Waiting for slower machines | Host |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Loading | 1 | 0 | 0.1 | 0.2 | 0.3 | 0.1 | 27% | 0% | 24% | 0% | 48% | 1% |
+| Set-up | 1 | 0 | 2.4 | 2.4 | 2.4 | 0.0 | 22% | 6% | 0% | 69% | 1% | 2% |
+| Corrected passes | 400 | 5.0 | 43.7 | 52.8 | 67.9 | 15.1 | 38% | 3% | 0% | 38% | 17% | 5% |
+| All-reduces, from the last entry | 400 | 0 | | | 5.0 | | | | | | | |
+| Evaluations | 15 | 0.3 | 3.5 | 3.6 | 3.6 | 0.0 | 22% | 4% | 0% | 69% | 1% | 4% |
+| Results | 1 | 0.0 | 0.9 | 0.9 | 0.9 | 0.0 | 22% | 4% | 0% | 70% | 1% | 3% |
+| **Job** | | **5.3** | | | **81** | **15** | | | | | | |
+
+The limit counts multiply-adds at the workers' measured peak rate. Each worker's 400 MB would take 8 s of its link. The typical step took 140 ms, and the slowest 1% at least 465 ms. Each of the five machines that were last longest cost 2 to 5% of the job, mostly because its host stopped it.
+
+**What stands in the way:** the passes compute for 20 s and wait for 44 s, including their tail. [Stalled messages](slowest-machine.md#stalls) are up to 14 s of that. A fourfold gain would be 26 s on these machines, so it needs nearly all waiting to go.
+
 ## A billion nodes
 
 **Question:** does the main job's model train on 1 billion nodes and 64 machines with 8 cores in 10 minutes, through a lost machine? Are its predictions right, and does `plan` predict its memory and its step? One host can hold only one of its partitions.
+
+**Answer: [it trains, but in 810 s](../docs/benchmarks.md#a-billion-nodes), and `plan` is too low.** The machines had 8 cores with AVX-512 and no cap on their links. The limit counts multiply-adds at the measured peak rate, or a phase's bytes at 1,400 Mbit/s.
+
+| Phase | Rounds | Limit | Half | 90% | Last | Long tail | Computing | Sending | Disk | Waiting for rows | Waiting for slower machines | Host |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Loading | 2 | 0 | 5 | 7 | 18 | 11 | 48% | 0% | 24% | 0% | 21% | 6% |
+| Set-up | 2 | 8 | 53 | 53 | 73 | 20 | 40% | 40% | 0% | 15% | 0% | 5% |
+| Corrected passes | 405 | 51 | 420 | 482 | 666 | 184 | 36% | 10% | 0% | 35% | 13% | 6% |
+| All-reduces, from the last entry | 405 | 0 | | | 5 | | | | | | | |
+| Evaluations | 15 | 5 | 24 | 25 | 25 | 0 | 31% | 11% | 0% | 52% | 0% | 5% |
+| Results | 1 | 1 | 6 | 6 | 6 | 0 | 39% | 9% | 0% | 43% | 2% | 6% |
+| **Job** | | **66** | | | **810** | **217** | | | | | | |
+
+- The typical step took 1.5 s, and the slowest 1% at least 6.2 s. The five machines that were last longest cost 3 to 5% each, and their hosts caused over three quarters of that.
+- The lost machine was declared so after 9 s. The spare needed 22 s more, and the job repeated 5 steps.
+- The mean worker computes for 0.43 s per step, against the 0.36 s of `plan`, which has no term for waits or for a tail.
+- The job moved 431 of 512 blocks, and saved 42 times. The peak of 25.1 GB exceeds the rehearsal's 18.8, probably by the blocks that a worker holds for moves.
+- The job sent 879 GB: 478 for the steps, 191 for set-ups and moves, 135 for checkpoints and 73 for evaluations. `export` took 107 s.
+
+## Release 0.4.0 against 0.3.0
+
+The workers are 64 one-core virtual machines (Zen 3, AVX2) on shared hosts, capped at 400 Mbit/s, with warm dataset caches. Their speeds differ by a factor of two or more, and their network is a user-space tunnel on the same core. Commit 4e008d86 and release 0.3.0 alternated on generator seed 58211. An independent forward pass over the exported weights gave each accuracy.
+
+| Job | `job_seconds` | Validation accuracy | Fresh steps | Evaluations | Bytes sent | Moves |
+|---|---|---|---|---|---|---|
+| Defaults | 228, 280, 220 | 95.53, 95.56, 95.50% | 65 to 72 | **8 to 15 s** | 41, **47**, 40 GB | 1, 3, 1 |
+| Defaults of 0.3.0 | 592, 550, 611 | 95.48, 95.47, 95.48% | 129 | 11 to 14 s | 466 GB | 1 each |
+| `--staleness 0`, one run | 338 | 95.55% | 400 | 12 s | 85 GB | 2 |
+
+By the medians, the gain is **2.6x** over 0.3.0 (target: 5x), and **1.49x** over synchronous training (target: 1.5x). In the run of 280 s, a slow machine [got its share back too early](bugs/slow-worker-got-whole-share-back.md). A fresh step takes **0.7 to 1.0 s** once the slowest machines are relieved, and the median step **390 to 510 ms**. The mean worker computes for about 220 ms of that, or 88 s in 400 steps, and then waits for the slowest machine.
+
+These runs had the exchange of release 0.4.0: 64 exact steps, and then background rows.
+
+Faster processors gain more, because 0.3.0 mostly waits for its links. Earlier commits with these defaults gained 2.9x on Zen 4, and 3.8 to 4.0x against one run of 0.3.0 on Zen 5. [The journal](modes-on-machines.md) has those runs and the breakdown of a step.
