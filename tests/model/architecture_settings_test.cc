@@ -50,6 +50,15 @@ std::vector<float> compute_scores(const ModelSpec& spec, std::span<const float> 
   return PartitionedModel(spec, graph, {}).evaluate_nodes(weights).scores;
 }
 
+// A setting may select a program instead of the built-in passes, whose sums have another order.
+bool has_equal_scores(const ModelSpec& spec, const ModelSpec& other, std::span<const float> weights,
+                      const std::vector<float>& scores) {
+  const float tolerance = (spec.program == nullptr) == (other.program == nullptr) ? 0 : 1e-5F;
+  return get_weight_count(other) == weights.size() &&
+         testing::Value(compute_scores(other, weights),
+                        testing::Pointwise(testing::FloatNear(tolerance), scores));
+}
+
 // A new job setting fails this test if it changes the forward pass and describe_architecture lacks it.
 TEST(ArchitectureSettingsTest, AreExactlyTheJobSettingsThatChangeTheScores) {
   // The first applies to the features before a Model receives them. No value below is a valid program.
@@ -67,8 +76,7 @@ TEST(ArchitectureSettingsTest, AreExactlyTheJobSettingsThatChangeTheScores) {
         json settings = make_settings(*architecture);
         settings[field.name] = value;
         const std::optional<ModelSpec> other = try_make_spec(settings);
-        if (other &&
-            (get_weight_count(*other) != weights.size() || compute_scores(*other, weights) != scores)) {
+        if (other && !has_equal_scores(spec, *other, weights, scores)) {
           effective_names.insert(field.name);
           EXPECT_FALSE(list_architecture_conflicts(spec, *other).empty()) << settings;
         }
