@@ -307,3 +307,15 @@ The question, written before the run: with 100 further seeds of that cell, are j
 | Reference | 54, 24, 13, 6 | | | |
 | Control | 52, 20, 10, 8 | -0.26 ± 0.72 | 16, 11 | -45.0 |
 | Job | 51, 22, 10, 6 | -0.02 ± 0.68 | 14, 14 | -27.8 |
+
+### After a change of the kernels
+
+Commit 9a199572 scales the gradients of hubs apart, and sums their parts exactly. Seven cells ran again with it, on 32 cores and with first seed 930000. **One job missed at an earlier step.**
+
+| Cell | Jobs | Mean final gap | Worst gap: final, any step |
+|---|---|---|---|
+| road 1000k main; whitened; main-256-blocks | 5; 3; 2 | +0.01; -0.03; +0.03 | -0.05, -0.20 |
+| power-law 1000k main | 3 | +0.03 | -0.02, -0.17 |
+| distant-signal 1000k dropout | 3 | +0.04 | -0.00, -0.03 |
+| proximity-links 1000k sage, without controls | 3 | +0.05 | -0.37, **-1.01** at step 175 |
+| faint-direction 1000k sage, chaotic | 20 | +1.40 | +0.13, -4.03; its controls -3.06, -9.88 |

@@ -38,3 +38,7 @@ Its price is that the step stays unsaved until the new generation has loaded its
 
 A survivor keeps its state until it has completed another step, so a further fault repeats this procedure. The job returns to its saved step instead if it keeps
 its map and has caches, if no survivor is left, in a replay, and if an unsaved checkpoint had begun a history piece.
+
+## Not adopted yet: one change of members
+
+Commits f7c67f88 and 0f397189 send a recovery's logs in one round, hand blocks over in the background on a drain or when a job grows, and replace the moves between generations, replay segments and trial shares by one `MembershipChange`. They were reverted, because the recovery, storage and promise tests and most of the simulation had not run on them. Nothing is known against the design.
