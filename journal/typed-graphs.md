@@ -35,14 +35,16 @@ The last column is of an earlier script for the same model. With `--peer`, this 
 
 ## Step times
 
-`python -m bench.models.typed_speed --nodes 600000 --relation-nodes 200000 --degrees 10`: two GraphSAGE layers of width 64, on one core of a heavily loaded machine. These are medians and ranges of three alternating runs.
+`python -m bench.models.typed_speed` times two GraphSAGE layers of width 64. These are medians and ranges of three runs on an otherwise idle AMD EPYC, on which the three measurements ran side by side on different cores. The graphs are generated, and most edges join nearby nodes.
 
-With 4 types, 600,000 nodes and 6.7 million edges, a step took 0.71 s (0.58 to 0.84), and 5.8 s (5.4 to 6.6) in PyTorch Geometric with jemalloc. The script's default of 5 million nodes has not been run.
+With 4 types, 5 million nodes and 56.6 million edges, a step on 8 cores took 0.69 s (0.65 to 0.69). PyTorch Geometric, with edge lists and jemalloc, took 8.1 s (7.8 to 9.1): 12 times as long. Halograph aggregates the first layer's features only once, in the set-up.
 
-| The same 2 million edges as | Step, ms | Ratio |
-|---|---|---|
-| One relation | 160 (80 to 180) | 1 |
-| Eight relations among two types | 318 (239 to 377) | 2.0 |
-| Eight relations within one type | 552 (533 to 980) | 3.5 |
+On one core, with the same nodes and edges in each column:
 
-Single runs under less load gave the ratios 1.8 and 4.8. **The goal of at most 2 is missed within one type.** Each relation has its own weights, so a node's row is multiplied 9 times instead of twice, and the products dominate the profile. Skipping the rows without an edge of a relation would help only where most have none.
+| Edges as | 1 million nodes of degree 10, s | Ratio | 400,000 of degree 50, s | Ratio |
+|---|---|---|---|---|
+| One relation | 0.51 (0.50 to 0.51) | 1 | 0.23 | 1 |
+| Eight relations among two types | 1.03 (0.99 to 1.09) | 2.0 | 0.44 (0.42 to 0.44) | 1.9 |
+| Eight relations within one type | 2.51 (2.44 to 2.56) | 5.0 | 1.06 (1.05 to 1.09) | 4.7 |
+
+**The goal of at most 2 is missed within one type.** Each relation has its own weights, so a node's row is multiplied 9 times instead of twice, and the products dominate the profile. Skipping the rows without an edge of a relation would help only where most have none.
