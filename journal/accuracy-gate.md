@@ -319,3 +319,5 @@ Commit 9a199572 scales the gradients of hubs apart, and sums their parts exactly
 | distant-signal 1000k dropout | 3 | +0.04 | -0.00, -0.03 |
 | proximity-links 1000k sage, without controls | 3 | +0.05 | -0.37, **-1.01** at step 175 |
 | faint-direction 1000k sage, chaotic | 20 | +1.40 | +0.13, -4.03; its controls -3.06, -9.88 |
+
+The links' cell then got its controls, which does not excuse the miss. Its earlier steps are chaotic, and its result is not. Over 20 seeds, the jobs' mean final gap was -0.04 and their worst -0.46, against -0.08 and -0.52 for the controls. At earlier steps, 1.7% of the jobs and 1.2% of the controls missed, by up to 1.3 and 1.4. The cell keeps its controls.

@@ -56,7 +56,7 @@ GATE_CELLS = [
     GateCell("road", LARGE, "main-256-blocks", MAIN_JOB, 2, block_count=256),
     GateCell("power-law", LARGE, "main", MAIN_JOB, 3),
     GateCell("distant-signal", LARGE, "dropout", {**NARROW, "dropout": 0.5}, 3),
-    GateCell("proximity-links", LARGE, "sage", NARROW, 3),
+    GateCell("proximity-links", LARGE, "sage", NARROW, 3, has_controls=True),
     GateCell("road-series", LARGE, "sage", FORECAST, 2),
     GateCell("outliers", LARGE, "normalized", NORMALIZED, 2),
     GateCell("distant-signal", LARGE, "gat", GAT, 2),
