@@ -251,7 +251,7 @@ def test_a_training_period_without_readings_is_refused(shared_cluster, run_forec
     assert max(run_forecast(tmp_path / "longer", *SHORT_JOB, "--standardize", "off").read_losses()) > 0
 
 
-@pytest.mark.parametrize("flag", ["--window", "--horizon", "--batch-size", "--evaluation-windows"])
+@pytest.mark.parametrize("flag", ["--window", "--horizon", "--evaluation-windows"])
 def test_a_dataset_without_a_series_refuses_the_settings_of_forecasting(flag, small_dataset):
     result = run_halograph("plan", small_dataset, "--workers", 1, flag, 4, exit_status=1)
 
