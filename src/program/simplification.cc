@@ -190,6 +190,7 @@ class SumTerms {
   // fuse_operators joins consecutive linear maps with the bias.
   Term build_sum(ValueGraph& graph, const Value& value) const {
     std::vector<Term> operands;
+    operands.reserve(weights_.size() + others_.size() + 1);
     for (const auto& [rows, weight] : weights_) {
       operands.push_back(add_term(graph, {kLinear, value.domain, value.width, {rows, weight.id}}));
     }
