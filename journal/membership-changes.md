@@ -41,3 +41,25 @@ With it went the incremental rebalancing of shards, reduced and trial shares, an
 ## One rule for stragglers
 
 Three windows, of 12, 24 and 96 steps with thresholds of 3, 2.4 and 1.7, are nearly one cumulative sum: the slowdown above 1.7 reaches 15 after 12, 22 and 50 steps at 3, 2.4 and 2. Without a worker's usual slowdown in the threshold, the modeled noise of 64 machines evicted a healthy worker in 1 of 100 seeds, and in another a fast machine that became three times slower took 48 steps instead of at most 30. The windows also ignored a worker that was five times slower in 9 of every 12 steps. The sum takes it out.
+
+## Goodput
+
+[`bench.goodput`](../docs/benchmarks.md#goodput) ran 5cbffacb and 0f397189 alternately, three times each. These are percent. The host stalled during the calibration of the earlier commit's third run, whose control had 148%, so that commit has two figures. The later one has its medians. The small job has the default of one block per worker.
+
+| Fault | Corrected, spares | No spare | Small, spares | No spare |
+|---|---|---|---|---|
+| A crash every 30 s | 102, 84; 92 | 90, 89; 85 | 102, 111; 99 | 14, 15; 101 |
+| A crash every 10 s | 70, 70; 67 | 68, 60; 67 | 96, 93; 90 | 0, 0; 93 |
+| A paused worker every 30 s | 85, 75; 81 | 78, 75; 75 | 87, 105; 86 | 13, 16; 87 |
+| A paused worker every 10 s | 44, 32; 43 | 40, 39; 39 | 69, 65; 64 | 0, 1; 62 |
+| A restart every 6 s | 66, 73; 72 | 63, 62; 64 | 95, 88; 82 | 6, 5; 80 |
+
+**The corrected job gained nothing measurable,** although its pauses halved. The expectation was wrong for this benchmark: its workers share one core, so building in the background costs as much as building in a pause. The small job without a spare gained most, but one core also hides its doubled step. **With spares, every median of the small job fell,** a restart's by about 10 points. No cause was profiled. Candidates are the warm-up pass of each built block, a spare's new connection to every member, and the second checkpoint of a member that saves before the leader's answer arrives.
+
+## Open
+
+- Profile a restart's 1.7 s of the corrected job, and time the handover on separate machines. No destroyed machine of the main job was timed.
+- Three workers with two cores each ran 12.4, 12.9 and 12.1 steps per second, against 14.4, 14.5 and 8.9 before, beside the goodput runs. No step's code changed, so repeat that on an idle host.
+- A slow worker of a job with one block per worker was not timed. Smaller shares gave 82%, and leaving can give about 50%. More blocks for jobs under a million nodes, where they cost under 3%, would cover the larger ones.
+- Jobs with wide features still rebuild all blocks, and every worker must still hold the equal share of blocks.
+- The protocol's fields of replay segments, `stop_step`, `cache_rebuild_step` and `first_fresh_step_seconds` are unused, and can become reserved.
